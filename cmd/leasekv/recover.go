@@ -292,6 +292,9 @@ func (r *recoveryRun) explainError(err error) error {
 		return fmt.Errorf("%s, and %w; start every node that still has its disk, or resume the ranges with --accept-data-loss", blocked, err)
 	case errors.Is(err, disaster.ErrTooFewLogs):
 		return fmt.Errorf("%s, and %w; start every node that still has its disk, or resume the ranges with %s", blocked, err, noRestoreRemedy)
+	case errors.Is(err, disaster.ErrTooFewWitnesses):
+		return fmt.Errorf("%d of %d ranges do not serve, because %w; start or reconnect %s, or remove those that will never run again "+
+			"with --accept-data-loss --destroyed", r.report.PendingRangeCount, r.report.RangeCount, err, formatShortList(r.report.UnreachableNodes))
 	case errors.Is(err, disaster.ErrUnknownMember):
 		return fmt.Errorf("%s, and %w, so later voters may serve them; run the command with the current cluster.toml, "+
 			"or stop the nodes that it lacks permanently and wait for ten lease periods", blocked, err)

@@ -102,6 +102,8 @@ var (
 	ErrUnconfirmedVoters = errors.New("the voter roles may have moved without the knowledge of the nodes that answer")
 	// ErrUnfencedVoters means that a plan has UnfencedWitnesses.
 	ErrUnfencedVoters = errors.New("the voters that do not answer would keep serving if they still run")
+	// ErrTooFewWitnesses means that a range is not blocked, and the nodes that answer cannot give its voters a witness lease.
+	ErrTooFewWitnesses = errors.New("neither every voter nor over half of the non-voter sites answer")
 	// ErrConflict means that a plan has a Conflict.
 	ErrConflict = errors.New("the copies have conflicting histories")
 	// ErrPartitioned means that a plan has IsPartitioned.
@@ -136,6 +138,9 @@ func (c *Coordinator) Run() (result Result, err error) {
 		}
 		if err != nil || len(result.Blocked)+result.PendingCount == 0 {
 			return result, err
+		}
+		if len(result.Blocked) == 0 && c.lacksWitnesses() {
+			return result, ErrTooFewWitnesses
 		}
 	}
 	return result, fmt.Errorf("%d of %d ranges do not serve yet, which leasekv status follows", len(result.Blocked)+result.PendingCount, c.Cluster.RangeCount)

@@ -31,6 +31,15 @@ func PlanFencing(cluster *topology.Cluster, voterSets [][]topology.NodeID, isAns
 	return fencing
 }
 
+// lacksWitnesses reports whether the nodes that answered the last survey are too few for the witness lease of some range.
+func (c *Coordinator) lacksWitnesses() bool {
+	layout := c.Cluster.BuildSiteLayout()
+	return layout.GetWitnessQuorum() > 0 && slices.ContainsFunc(c.lastSurveys, func(s survey) bool {
+		isSilent := func(id topology.NodeID) bool { return !s.isAnswered[id] }
+		return !s.isServing(0) && layout.ListUnfencedWitnesses(c.Cluster.GetVoters(s.rangeID), isSilent) == nil
+	})
+}
+
 // waitForWitnessLeases follows the fences, after which no site that has answered extends a witness lease.
 func (c *Coordinator) waitForWitnessLeases(plans []Plan) error {
 	timing, rangeCount := policy.Timing{Period: c.LeasePeriod}, 0

@@ -99,6 +99,14 @@ var witnessLeaseScenarios = []scenario{
 		s.startNodes(6)
 		s.requireWriteWithin(4, s.leasePeriod)
 	}},
+	{"removal-of-sites-restores-witness-lease", 3, 4, nil, func(s *simulation) {
+		s.crashNodes(3, 6, 7)
+		s.runFor(3 * s.leasePeriod)
+		s.newOperator().requireRefusal(disaster.ErrTooFewWitnesses)
+		o := s.declareDestroyed(3, 6, 7)
+		s.retireRemovedNodes()
+		s.requireNoError(o.startCommand().waitUntilDone().err)
+	}},
 	{"leader-without-witness-lease-is-replaced", 3, 4, nil, func(s *simulation) {
 		s.dropMessages(nodeIDs{1}, nodeIDs{3, 4, 5})
 		s.runFor(3 * s.leasePeriod)
