@@ -277,7 +277,7 @@ func (s *survey) hasAllAcknowledgedWrites() bool {
 func (s *survey) lacksLogQuorum() bool {
 	return slices.ContainsFunc(s.findNewest().VoterSets, func(voters []topology.NodeID) bool {
 		hasSilentVoter := slices.ContainsFunc(voters, func(id topology.NodeID) bool { return !s.isAnswered[id] })
-		return hasSilentVoter && s.countVoters(voters, s.hasLog) < min((len(voters)+3)/2, len(voters))
+		return hasSilentVoter && s.countVoters(voters, s.hasLog) < recovery.GetLogQuorum(len(voters))
 	})
 }
 

@@ -56,5 +56,5 @@ func (l *SiteLayout) ListUnfencedWitnesses(voters []NodeID, isFenced func(NodeID
 	return witnesses
 }
 
-// HasWitnessLeaseCause reports whether every node can decode the blockage of a voter without a witness lease.
-func (c *Cluster) HasWitnessLeaseCause() bool { return c.HasClusterVersion(LatestClusterVersion) }
+// SupportsWitnessLeaseCause reports whether every node can decode the blockage of a voter without a witness lease.
+func (c *Cluster) SupportsWitnessLeaseCause() bool { return c.HasClusterVersion(9) }

@@ -172,7 +172,7 @@ func (r *replica) reportWitnessBlockageIfDue() (isPending bool) {
 func (r *replica) writeWitnessBlockage(s *voterStream) {
 	switch {
 	case r.voter.witnessLease.blockageDueAt != 0:
-	case r.engine.cluster.HasWitnessLeaseCause():
+	case r.engine.cluster.SupportsWitnessLeaseCause():
 		r.writeVoterRecord(s, message.Blockage{Cause: recovery.WitnessLeaseMissing})
 	default:
 		r.writeVoterRecord(s, message.Blockage{Cause: recovery.WitnessesMissing})
