@@ -18,15 +18,12 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | [`uncertain-write-before-version-8`](bugs/uncertain-write-overtaken.md) | `TestUncertainWritePrecedesItsSuccessorAtALeaderWithoutDeadlines` | No fix possible | Short of refusing every write to an earlier leader |
 | [`undetected-restore`](bugs/restored-directory-passes-for-original.md) | `TestLosslessRecoveryLosesNoWriteAfterASnapshotOfADisk`, `TestRestoredBackupOfAnEarlierReleaseIsDetected`, `TestSnapshotOfAVoterMachineLosesNoWrite` | Attempt failed; no fix possible | No fix for snapshots or old backups. The attempt, in the log alone, closed the last 100 ms but made `cp -a` fail |
 | [`restored-majority-serves-old-data`](bugs/restored-directory-passes-for-original.md) | `TestRestoredMajorityServesNoOldData` | Attempt failed; no fix possible | The attempt ran in the simulator |
-| [`destroyed-voters-still-run`](bugs/destroyed-voters-still-run.md) | `TestVotersThatWereDeclaredDestroyedServeNothing` | Attempt failed; no fix possible | The attempt ran in the simulator |
-| [`recovery-misses-later-voters`](bugs/recover-leaves-two-sides-serving.md) | `TestRecoveryNoticesVotersThatNoAnsweringNodeKnows` | Attempt failed; no fix possible | The attempt covered a sole non-voter site |
 
 ## Wrong answers
 
 | Issue and journal file | Expected failure | State | Note |
 |---|---|---|---|
 | [`default-client-resends`](bugs/cluster-pipeline-debits-twice.md) | `TestDefaultGoRedisDebitsOnceAfterLostReply` | No fix possible | Short of refusing every write outside `ONCE`. Another error code would help valkey-go, but break applications |
-| [`bootstrap-of-unreached-first-node`](bugs/second-bootstrap.md) | `TestEmptiedFirstNodeRefusesBootstrapWhileOtherMembersAreDown` | No fix possible |  |
 | [`renewal-waits-in-pipeline`](bugs/resubmitted-renewal-finds-no-key.md) | `TestWriteThatWaitedInItsPipelineHasTheAgeOfItsArrival`, `TestRenewalThatTheProxyResubmitsFindsItsKeyOrIsRefused` | No attempt | Fixed for resubmission by a node |
 | [`cuts-at-earlier-release`](bugs/tools-trust-earlier-release.md) | `TestCutIncludesRenewalAtLeaderOfEarlierRelease` | Attempt failed; no fix possible | No exact answer exists. A refusal is possible, but its offline prototype refused half of the times |
 | [`csv-title-resembles-row`](bugs/import-loads-later-title.md) | `TestTitleThatResemblesTheRowsIsNotLoaded`, `TestPaddingThatResemblesDataIsNotLoaded` | No fix possible | Partly fixed. The rest, which includes two forms of padding, would refuse clean files |

@@ -26,7 +26,7 @@ and a command is refused if voters that one of those does not name would be a ma
 **Tried.** Requiring the answer of a sole non-voter site. The scenarios `returning-holder-has-*-epoch` then failed: a cluster must be recoverable without that site.
 
 **No fix exists** if the answering nodes have lost what they knew (restored disks), were removed while cut off, or are the voters of a cluster with at most one non-voter site, and no later voter reaches them.
-Their disks, their messages and the old file then equal those of a cluster that never changed, where `recover` must work. `TestRecoveryNoticesVotersThatNoAnsweringNodeKnows` shows the split.
+Their disks, their messages and the old file then equal those of a cluster that never changed, where `recover` must work. `TestRecoveryNeedsAFileOrNodeThatKnowsTheLaterVoters` shows the split.
 
 ## Two defects of that fix
 
@@ -47,7 +47,7 @@ Their disks, their messages and the old file then equal those of a cluster that 
 
 **Fix.** The switch waits until one node of a non-voter site has the configuration with the new node. `recover` needs every node, and so learns of it. `TestSoleVoteMovesToANewNodeOnlyIfANonVoterKnowsIt` shows the wait.
 
-**Cost.** Such a change waits while every non-voter site is down, and can be aborted. It does not wait for an only non-voter site, since one failure must not stall a change. That case remains in `recovery-misses-later-voters`.
+**Cost.** Such a change waits while every non-voter site is down, and can be aborted. At first it did not wait for an only non-voter site, which left that case open; now it does (`TestSoleVoteWaitsForTheOnlyNonVoterSite`).
 
 ## Two silent voters and an empty one of five
 
@@ -59,3 +59,20 @@ and no answering node can know. `TestRecoveryNeedsBothSilentVotersBesideAnEmptyO
 With one of two non-voter sites down, the second replacement of three voters is refused, although `15a9483` accepted it. Waiting does not help: a change already waits for every node that answers.
 `TestVoterChangesKnownToOnlyHalfOfTheNonVoterSitesCanSplitARange` applies that replacement, and gets a stale read after a `recover` by the site that missed it and the emptied original voters.
 Those have the same state as if the voters had never changed and the other site were down, where `recover` must work. So one of the two commands has to refuse, and only the replacement can first remove or replace the missing node.
+
+## Every silent node must be named
+
+**Symptom.** Three voter roles moved to other sites. The first voters returned to disk snapshots behind a partition, and `recover` with the first file resumed the range: every voter that it knew answered, so it needed no other site.
+
+**Fix.** Unless half of the voters have a log, and half of the non-voter sites or all but one answer, every silent node must be named. `--destroyed` would remove a site that is merely down, and excludes `--if-lossless`,
+so `--absent` names a node that stays. That also removes the objection to requiring a sole non-voter site, above.
+
+**Tests.** The scenario `restored-voters-forget-voter-moves`, with the mutation `r8-silent-nodes-not-named`. `TestRecoveryWithTheOriginalFileAfterVoterMoves` makes up to eight random moves, and found no split in 200 seeds.
+
+| Not chosen | Why |
+|---|---|
+| Naming the silent nodes in every recovery | Among 40 sites some node is usually down, so an automated `--if-lossless` would never run. It would add only the case in which half of the voters and half of the other sites were restored together, where R6 serves the old data without any operator |
+| Refusing voter changes with fewer than two non-voter sites, with an override | With one such site, a change of most voters needs that site, and `recover` now does too. With none, replacing nodes and growing from one node are voter changes that have no alternative. Every such operator would pass the override, and no execution would become safe |
+
+**What remains, and why.** Let every node of the file answer with an empty disk or one from before the change, while no later voter reaches it. The command's file and all its messages then equal those of a cluster that never changed and
+suffered the same loss of disks. A deterministic command acts alike in both, and must resume the second. Only state outside the nodes separates them, and the current `cluster.toml` is that state. docs/guarantees.md states it as an assumption.

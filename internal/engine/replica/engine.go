@@ -1,7 +1,7 @@
 // Package replica implements the replication and lease protocol of one node, for all of its ranges.
 //
 // The engine is a deterministic state machine: time, randomness, the network and the disk are passed in, and it
-// starts no goroutine. docs/protocol.md states the rules R1 to R11 that the comments cite.
+// starts no goroutine. docs/protocol.md states the rules R1 to R12 that the comments cite.
 package replica
 
 import (
