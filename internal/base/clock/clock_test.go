@@ -128,8 +128,8 @@ func TestExpiryFollowsSystemTimeAfterStep(t *testing.T) {
 				var path Path // From the only voter to itself.
 				own := reading.GetOwnTime()
 				path.AddExchange(Exchange{SentAt: reading.Elapsed, ReceivedAt: reading.Elapsed, LatestAtRequest: own.Latest, EarliestAtReply: own.Earliest}, 0)
-				witness := path.GetEstimate(reading, 0)
-				times := witness.GetTimes(&reading)
+				quorum := path.GetEstimate(reading, 0)
+				times := quorum.GetTimes(&reading)
 				require.False(t, times.Visibility.IsBounded())
 				require.Less(t, times.Expiry.GetWidth(), time.Microsecond)
 				require.InDelta(t, 0, times.Expiry.Earliest-system.wall, float64(time.Microsecond))

@@ -41,16 +41,16 @@ func (i Interval) advance(minAge, maxAge time.Duration, tolerance rateTolerance)
 	return Interval{Earliest: i.Earliest + int64(minAge-margin), Latest: i.Latest + int64(maxAge+margin)}
 }
 
-// MaxWitnessDrift is the rate error of the elapsed clock within which Estimate.Symmetric holds. It is twice the usual
+// MaxSymmetricDrift is the rate error of the elapsed clock within which Estimate.Symmetric holds. It is twice the usual
 // tolerance of a crystal. MaxDrift would make the interval wider, and every wait of a read longer.
-const MaxWitnessDrift = 0.0002
+const MaxSymmetricDrift = 0.0002
 
 // rateTolerance bounds the error of an elapsed clock as one part in this many of what it measures.
 type rateTolerance int64
 
 const (
 	causalTolerance    rateTolerance = 2/MaxDrift - 1
-	symmetricTolerance rateTolerance = 1/MaxWitnessDrift - 1
+	symmetricTolerance rateTolerance = 1/MaxSymmetricDrift - 1
 )
 
 func (t rateTolerance) getMaxError(duration time.Duration) time.Duration {

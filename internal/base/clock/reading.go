@@ -1,5 +1,5 @@
 // Package clock provides elapsed time for leases, and wall time with an error bound for scheduled visibility and
-// expiry. The wall time has two witnesses: the local clock source (Clock), and the voters' clocks (Path, Estimate).
+// expiry. The wall time has two independent inputs: the local clock source (Clock), and the voters' clocks (Path, Estimate).
 package clock
 
 import (

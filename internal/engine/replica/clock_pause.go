@@ -21,7 +21,7 @@ type pauseState struct {
 // getRunningTime returns an elapsed time that never advances too fast, which holders can compare with their own.
 func (e *Engine) getRunningTime() clock.Instant { return e.clock.now.Add(-e.clock.suspendedTime) }
 
-// recordResume is called with each reading before it replaces e.reading.
+// recordResume is called with each reading before it replaces e.clock.reading.
 func (e *Engine) recordResume(next *clock.Reading) {
 	if e.clock.now != 0 && next.ResumedAt > e.clock.reading.ResumedAt {
 		e.clock.suspendedTime += next.ResumedAt.Sub(e.clock.now)
@@ -30,7 +30,7 @@ func (e *Engine) recordResume(next *clock.Reading) {
 	next.ResumedAt = max(next.ResumedAt, e.clock.pauseDetectedAt)
 }
 
-// detectPause ends every lease and discards the witness if reply proves that this node's clocks have stood still.
+// detectPause ends every lease and discards the quorum estimate if reply proves that this node's clocks have stood still.
 // The elapsed time does not jump, so no other node concludes the same from this node's replies.
 func (e *Engine) detectPause(p *peer, reply message.LeaseReply) {
 	if p == e.self || !p.holderStream.pauseDetector.CheckReply(&e.clock.reading, reply.EchoAt, reply.SentAt) {
@@ -40,7 +40,7 @@ func (e *Engine) detectPause(p *peer, reply message.LeaseReply) {
 	for _, voter := range e.peerList {
 		e.holder.DiscardGrants(&voter.ReplyTimes, e.clock.now)
 	}
-	e.updateWitness()
+	e.updateQuorumEstimate()
 	e.clock.handledPauseAt.Store(int64(e.clock.now))
 	e.counters.ClockPauseCount++
 	e.logger.Warn("a voter's elapsed time has advanced further than this node's: the machine was paused with its clocks, "+

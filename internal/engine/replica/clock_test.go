@@ -28,7 +28,7 @@ func TestErrorOfReadFastMakesNoReadWait(t *testing.T) {
 	holder.submitWrite(func([]byte, bool) {})
 	c.runUntil("an intent", func() bool { return len(r.Intents) > 0 })
 	holder.engine.options.Clock = fixedClock{Elapsed: c.now, Wall: wall}
-	holder.engine.clock.witness.Store(&clock.Estimate{At: c.now, Causal: wall, Symmetric: wall})
+	holder.engine.clock.quorum.SetEstimate(clock.Estimate{At: c.now, Causal: wall, Symmetric: wall})
 
 	for visibleAt, expected := range map[int64]bool{trueTime + 2*bound: true, trueTime + bound: false} {
 		r.Intents[0].VisibleAt, r.Intents[0].MaxWait = visibleAt, time.Second

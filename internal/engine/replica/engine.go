@@ -22,6 +22,7 @@ import (
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/core/recovery"
 	"github.com/leasekv/leasekv/internal/engine/callqueue"
+	"github.com/leasekv/leasekv/internal/engine/clockquorum"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/engine/policy"
 	"github.com/leasekv/leasekv/internal/network/transport"
@@ -225,7 +226,7 @@ func newEngine(options Options, stored storedRanges) (*Engine, error) {
 	e.applySettings(cmp.Or(options.Settings, new(settings.Settings)))
 	e.origin.forwards, e.origin.uncertainWrites = map[uint64]*operation{}, map[rangelog.KeyHash]uncertainWrite{}
 	e.leases.maxRoundTrip = e.timing.GetMaxRoundTrip() / 2 // Until it is measured.
-	e.clock.witness.Store(&clock.Estimate{})
+	e.clock.quorum = clockquorum.NewEstimator(e.getPathAsymmetry)
 	e.readClock()
 	e.startedAt, e.lastTickAt, e.stateWriter.lastCheckpointAt = e.clock.now, e.clock.now, e.clock.now
 	e.maintenance.nextDigestAt = e.clock.now.Add(options.DigestInterval)

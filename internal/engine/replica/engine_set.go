@@ -72,7 +72,7 @@ func (s EngineSet) CreateStoreBarrier(rangeID topology.RangeID) StoreBarrier {
 	return s.GetEngine(rangeID).CreateStoreBarrier(rangeID)
 }
 
-// ReadWallTime returns the first bounded result of Engine.ReadWallTime. An engine without ranges has no witness.
+// ReadWallTime returns the first bounded result of Engine.ReadWallTime. An engine without ranges has no quorum estimate.
 func (s EngineSet) ReadWallTime() (now clock.Interval) {
 	for _, e := range s {
 		if now = e.ReadWallTime(); now.IsBounded() {

@@ -9,13 +9,13 @@ import (
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
-// readExpiryTime is safe for concurrent use. It makes a system call, and is as narrow as e.expiryTime.
+// readExpiryTime is safe for concurrent use. It makes a system call, and is as narrow as e.clock.expiryTime.
 func (e *Engine) readExpiryTime() clock.Interval {
 	reading := e.options.Clock.Read()
-	return e.clock.witness.Load().GetTimes(&reading).Expiry
+	return e.clock.quorum.GetTimes(&reading).Expiry
 }
 
-// getReadTime is safe for concurrent use. Without a witness, as just after a sole voter's move, the node's own clock
+// getReadTime is safe for concurrent use. Without a quorum estimate, as just after a sole voter's move, the node's own clock
 // selects the deadlines that the log decides. The node would otherwise return expired keys until their deletion.
 func (e *Engine) getReadTime(v *lease.View, now clock.Interval) lease.ReadTime {
 	if now == clock.Unbounded {

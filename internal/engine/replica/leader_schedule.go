@@ -225,7 +225,7 @@ func (r *replica) sampleLead() {
 			continue
 		}
 		// The entries with which a holder catches up after a lapse or a snapshot measure its outage, not its distance.
-		// What the witness adds to the interval is omitted: a longer lead would not shorten the waits that it causes.
+		// What the quorum estimate adds to the interval is omitted: a longer lead would not shorten the waits that it causes.
 		delay := time.Duration(e.clock.wall.Earliest-ready.GetProposalTime()) + e.clock.reading.Wall.GetWidth()
 		if delay < e.timing.Period && r.lease.IsValid(e.clock.now) && delay < e.clock.now.Sub(max(r.lease.ValidSince, e.healthMonitor.lastOutageAt.Add(e.timing.Period))) {
 			r.leaderHint.lead.AddSample(ready.GetProposalTime(), delay)

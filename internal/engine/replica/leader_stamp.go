@@ -56,7 +56,7 @@ func (e *Engine) canStampExactly() bool {
 	return e.clock.expiryTime.GetWidth() <= e.timing.Period/4 || e.clock.wall.IsBounded() && e.clock.expiryTime.IsBounded()
 }
 
-// isExactStampExpected reports whether proposals wait for the witness, which returns within a round trip of a resume
+// isExactStampExpected reports whether proposals wait for the quorum estimate, which returns within a round trip of a resume
 // or of a change of the voters.
 func (e *Engine) isExactStampExpected() bool {
 	return !e.canStampExactly() && e.clock.reading.GetMinAge(e.clock.lastExactStampAt) < e.timing.GetMaxRoundTrip()

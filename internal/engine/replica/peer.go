@@ -57,7 +57,6 @@ type peer struct {
 	hasQueuedWrites           bool
 	batchingLevel             uint8
 	isCongested, isCatchingUp bool
-	clockPath                 clock.Path
 
 	window       writeWindow
 	reference    clockReference

@@ -19,6 +19,6 @@ func TestStoreBarrierWithoutClockSourceIncludesScheduledWrite(t *testing.T) {
 
 	const systemTime = int64(1.8e18)
 	r.Intents[0].VisibleAt, r.Intents[0].MaxWait = systemTime+int64(time.Second), time.Minute
-	holder.engine.clock.witness.Store(&clock.Estimate{At: c.now, Causal: clock.Interval{Earliest: systemTime, Latest: systemTime}, Symmetric: clock.Unbounded})
+	holder.engine.clock.quorum.SetEstimate(clock.Estimate{At: c.now, Causal: clock.Interval{Earliest: systemTime, Latest: systemTime}, Symmetric: clock.Unbounded})
 	require.Equal(t, r.Intents[0].Index, holder.engine.CreateStoreBarrier(0).index)
 }

@@ -17,7 +17,7 @@ func TestSnapshotTellsALaterPositionFromAnotherHistory(t *testing.T) {
 	holder.submitWrite(func([]byte, bool) {})
 	c.runUntil("an intent", func() bool { return len(r.Intents) > 0 })
 	wall := clock.Interval{Earliest: 1.8e18, Latest: 1.8e18}
-	holder.engine.clock.witness.Store(&clock.Estimate{At: c.now, Causal: wall, Symmetric: wall})
+	holder.engine.clock.quorum.SetEstimate(clock.Estimate{At: c.now, Causal: wall, Symmetric: wall})
 	announced := r.Intents[0].Position
 	for position, expected := range map[storage.Position]bool{
 		announced: false,

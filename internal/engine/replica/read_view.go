@@ -66,7 +66,7 @@ func (e *Engine) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.
 	}
 	var reading clock.Reading
 	v := lease.LoadLeasedView(&r.view, e.options.Clock, &reading)
-	times := e.clock.witness.Load().GetTimes(&reading)
+	times := e.clock.quorum.GetTimes(&reading)
 	now := times.Expiry
 	if v == nil {
 		return now, false
@@ -77,7 +77,7 @@ func (e *Engine) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.
 	if len(v.Entries) > 0 || len(v.Intents) > 0 {
 		hashes, visibleIndex = rangelog.AppendKeyHashes(hashes, keys), v.GetVisibleIndex(times.Visibility)
 		if v.FindBlocker(hashes, visibleIndex, times.Visibility).Index != 0 {
-			// ReadFast widens the witness by its ElapsedError, which must not be what makes a read wait.
+			// ReadFast widens the quorum estimate by its ElapsedError, which must not be what makes a read wait.
 			exactTime := e.readVisibilityTime()
 			if visibleIndex = v.GetVisibleIndex(exactTime); v.FindBlocker(hashes, visibleIndex, exactTime).Index != 0 {
 				return now, false

@@ -41,7 +41,7 @@ func TestChangeTimeAtSoleNode(t *testing.T) {
 	})
 }
 
-// The write arrives within a round trip of the resume, which has voided the leader's witness.
+// The write arrives within a round trip of the resume, which has voided the leader's quorum estimate.
 func TestChangeTimeAfterSuspendOfLeader(t *testing.T) {
 	requireNoViolation(t, useScheduledWrites, func(s *simulation) {
 		s.requireChangeTime(t, 5, false, func() *operation {
@@ -52,8 +52,8 @@ func TestChangeTimeAfterSuspendOfLeader(t *testing.T) {
 	})
 }
 
-// The witness consists of the configured voters, so a leader has none while its successor is unreachable.
-func TestChangeTimeAtLeaderWithoutWitness(t *testing.T) {
+// The quorum estimate consists of the configured voters, so a leader has none while its successor is unreachable.
+func TestChangeTimeAtLeaderWithoutQuorumEstimate(t *testing.T) {
 	requireNoViolation(t, func(chosen *settings) {
 		useSites(1, 0)(chosen)
 		chosen.rangeCount, chosen.slotCount, chosen.shardCount = 2, 2, 2

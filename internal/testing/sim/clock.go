@@ -79,7 +79,7 @@ func (s *simulation) configureClocks() {
 	s.siteLists = append(s.siteLists, s.cluster.Sites)
 	for _, n := range s.nodes {
 		if (s.hasWrongSources || s.hasExactSources) && n.disk.store == nil {
-			n.drift = drawElement(s.random, minWitnessDrift, maxWitnessDrift)
+			n.drift = drawElement(s.random, minSymmetricDrift, maxSymmetricDrift)
 		}
 		if s.hasExactSources {
 			n.wallOffset = 0
@@ -177,8 +177,8 @@ const (
 	// minClockRate is the rate of the elapsed clock of a node whose drift is zero.
 	minClockRate = 1 - clock.MaxDrift/2
 	// The drift of a node with a wrong source is between these.
-	minWitnessDrift = (1-clock.MaxWitnessDrift)/minClockRate - 1
-	maxWitnessDrift = (1+clock.MaxWitnessDrift)/minClockRate - 1
+	minSymmetricDrift = (1-clock.MaxSymmetricDrift)/minClockRate - 1
+	maxSymmetricDrift = (1+clock.MaxSymmetricDrift)/minClockRate - 1
 )
 
 // ReadFast implements clock.Source. Only ReadLocal calls it.

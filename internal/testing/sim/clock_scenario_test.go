@@ -152,7 +152,7 @@ var clockScenarios = []scenario{
 	}},
 	{"wrong-source-in-partition", 3, 1, useScheduledWrites, func(s *simulation) {
 		s.crashNode(s.getNode(4))
-		s.getNode(4).drift = maxWitnessDrift
+		s.getNode(4).drift = maxSymmetricDrift
 		s.restartWithSourceError(4, 30*time.Millisecond)
 		s.runFor(2 * time.Second)
 		s.isolateNode(4)
@@ -170,7 +170,7 @@ var clockScenarios = []scenario{
 		useScheduledWrites(chosen)
 		chosen.maxAsymmetry = 30 * time.Millisecond
 	}, func(s *simulation) {
-		s.restartWithSourceError(4, -25*time.Millisecond) // Its symmetric witness is 15 ms behind too.
+		s.restartWithSourceError(4, -25*time.Millisecond) // Its symmetric quorum estimate is 15 ms behind too.
 		s.repeatWrites(1, 3*time.Second)
 		s.requireClockOffset(4, -10*time.Millisecond)
 	}},

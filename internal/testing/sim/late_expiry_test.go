@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Until its first exchange with the new voter, a holder has a lease of the old one and no witness of the time.
+// Until its first exchange with the new voter, a holder has a lease of the old one and no quorum estimate of the time.
 func TestKeyExpiresOnTimeDuringMoveOfSoleVoter(t *testing.T) {
 	t.Parallel()
 	for _, hasSource := range []bool{true, false} {

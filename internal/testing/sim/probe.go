@@ -91,7 +91,7 @@ func (s *simulation) probeKey(p *process, target *slot, keyIndex int) (isLocal b
 	now, isLocal := p.engine.ReadLocal(target.id, key.names, s.probeRecords[:], &s.probeBuffer)
 	if keyIndex == 0 {
 		s.checkExpiryTime(p, target, now)
-		// A local read widens the witness, and so can miss a dispute that the engine sees.
+		// A local read widens the quorum estimate, and so can miss a dispute that the engine sees.
 		s.checkExpiryTime(p, target, p.engine.GetEngine(target.id.GetRange(s.rangeCount)).ReadWallTime())
 	}
 	if !isLocal || s.isHistoryIgnored {

@@ -45,8 +45,8 @@ func TestTimesContainTheTrueTimeWithAWrongSourceAndAWrongMinority(t *testing.T) 
 				votes[index] = buildVote(drawOffset(random) % testBound)
 			}
 		}
-		witness := BuildWitness(votes)
-		times := witness.GetTimes(&Reading{Elapsed: 1, Wall: buildInterval(drawOffset(random), testBound)})
+		quorum := BuildQuorumEstimate(votes)
+		times := quorum.GetTimes(&Reading{Elapsed: 1, Wall: buildInterval(drawOffset(random), testBound)})
 		requireContainsTime(t, times.Visibility, 0)
 		requireContainsTime(t, times.Expiry, 0)
 	}
@@ -70,26 +70,26 @@ func TestWidthsOfTimes(t *testing.T) {
 		"very wrong source":             {[]Estimate{correct}, fast.Symmetric, unbounded, 100 * millisecond, time.Hour},
 		"no source anywhere":            {[]Estimate{withoutSource}, Unbounded, unbounded, 100 * millisecond, 0},
 	} {
-		witness, reading := BuildWitness(test.votes), Reading{Elapsed: 1, Wall: test.source}
+		quorum, reading := BuildQuorumEstimate(test.votes), Reading{Elapsed: 1, Wall: test.source}
 		requireWidth := func(expected time.Duration, actual Interval) {
 			require.Equal(t, expected != unbounded, actual.IsBounded(), name)
 			if actual.IsBounded() {
 				require.InDelta(t, expected, actual.GetWidth(), 10, name)
 			}
 		}
-		requireWidth(test.visibilityWidth, witness.GetTimes(&reading).Visibility)
-		requireWidth(test.expiryWidth, witness.GetTimes(&reading).Expiry)
-		offset, _ := witness.CompareClock(reading)
+		requireWidth(test.visibilityWidth, quorum.GetTimes(&reading).Visibility)
+		requireWidth(test.expiryWidth, quorum.GetTimes(&reading).Expiry)
+		offset, _ := quorum.CompareClock(reading)
 		require.InDelta(t, test.offset, offset, 10, name)
-		require.Zero(t, testing.AllocsPerRun(10, func() { witness.GetTimes(&reading) }), name)
+		require.Zero(t, testing.AllocsPerRun(10, func() { quorum.GetTimes(&reading) }), name)
 	}
 }
 
-func TestWitnessIsUnboundedWithoutCurrentExchanges(t *testing.T) {
-	witness, source, expected := buildVote(0), buildInterval(0, testBound), Times{Visibility: Unbounded, Expiry: Unbounded}
+func TestQuorumEstimateIsUnboundedWithoutCurrentExchanges(t *testing.T) {
+	quorum, source, expected := buildVote(0), buildInterval(0, testBound), Times{Visibility: Unbounded, Expiry: Unbounded}
 	require.Equal(t, expected, new(Estimate).GetTimes(&Reading{Elapsed: 1, Wall: source}))
-	require.Equal(t, expected, witness.GetTimes(&Reading{Elapsed: 3, ResumedAt: 2, Wall: source}))
-	require.Equal(t, expected, witness.GetTimes(&Reading{Elapsed: Instant(2 + MaxEstimateAge), Wall: source}))
+	require.Equal(t, expected, quorum.GetTimes(&Reading{Elapsed: 3, ResumedAt: 2, Wall: source}))
+	require.Equal(t, expected, quorum.GetTimes(&Reading{Elapsed: Instant(2 + MaxEstimateAge), Wall: source}))
 }
 
 // testPath is a Path to a voter whose clock is ahead by offset, from a node whose elapsed clock runs at rate.
@@ -116,14 +116,14 @@ func TestPathContainsTheVotersTimeUnderQueueingAndDrift(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	drawDelay := func() time.Duration { return time.Duration(random.Int64N(1 << (15 + random.IntN(14)))) }
 	for range 300 {
-		drift := []float64{MaxWitnessDrift, MaxDrift / 2}[random.IntN(2)]
+		drift := []float64{MaxSymmetricDrift, MaxDrift / 2}[random.IntN(2)]
 		path := testPath{rate: 1 + drift*float64(random.IntN(3)-1)}
 		requestDelay, replyDelay := drawDelay(), drawDelay()
 		path.runExchange(requestDelay, 0, replyDelay)
 		for range floorWindowSize - 1 {
 			path.runExchange(requestDelay+drawDelay(), drawDelay(), replyDelay+drawDelay())
 			path.now += drawDelay()
-			if drift == MaxWitnessDrift {
+			if drift == MaxSymmetricDrift {
 				requireContainsTime(t, path.GetEstimate(path.getReading(), requestDelay-replyDelay).Symmetric, path.now)
 			}
 			requireContainsTime(t, path.GetEstimate(path.getReading(), 0).Causal, path.now)
@@ -156,8 +156,8 @@ func TestPathAdoptsALongerRoute(t *testing.T) {
 }
 
 func BenchmarkGetTimes(b *testing.B) {
-	witness, reading := buildVote(0), Reading{Elapsed: 1e6, Wall: buildInterval(time.Millisecond, testBound)}
+	quorum, reading := buildVote(0), Reading{Elapsed: 1e6, Wall: buildInterval(time.Millisecond, testBound)}
 	for b.Loop() {
-		witness.GetTimes(&reading)
+		quorum.GetTimes(&reading)
 	}
 }

@@ -9,17 +9,17 @@ import (
 const (
 	// MaxEstimateAge is the time after its last exchange at which a voter's estimate is unbounded.
 	MaxEstimateAge = time.Minute
-	// maxWitnessExcess is how much wider than two correct sources side by side the combined interval may be before
+	// maxEstimateExcess is how much wider than twice the source's interval the combined interval may be before
 	// scheduling stops. A leader adds the width of its interval to the latency of every write.
-	maxWitnessExcess = 100 * time.Millisecond
-	// maxSymmetricGap is the distance between the source and the symmetric witness above which neither is trusted.
+	maxEstimateExcess = 100 * time.Millisecond
+	// maxSymmetricGap is the distance between the source and the symmetric quorum estimate above which neither is trusted.
 	// Reads of keys being written then miss their latency target anyway.
 	maxSymmetricGap = 5 * time.Millisecond
 	// maxExpiryWidth bounds how late a relative deadline is set, and the error of a remaining time.
 	maxExpiryWidth = 5 * time.Second
 )
 
-// Estimate is the clock of one voter, or of the majority of them (the witness), at the local elapsed time At.
+// Estimate is the clock of one voter, or of the majority of them (the quorum estimate), at the local elapsed time At.
 // It does not depend on the local wall clock. The zero value is unbounded.
 type Estimate struct {
 	At Instant
@@ -27,7 +27,7 @@ type Estimate struct {
 	// clock source contributes its system time.
 	Causal Interval
 	// Symmetric also assumes that no message is faster than its direction's share of the shortest round trip,
-	// and MaxWitnessDrift. Only clock sources contribute.
+	// and MaxSymmetricDrift. Only clock sources contribute.
 	Symmetric Interval
 }
 
@@ -41,14 +41,14 @@ func (e *Estimate) getIntervals(reading *Reading) (causal, symmetric Interval) {
 	return e.Causal.advance(minAge, age, causalTolerance), e.Symmetric.advance(minAge, age, symmetricTolerance)
 }
 
-// SelectWitness returns the narrowest of the witnesses of several voter sets, widened to contain each that contradicts it:
+// SelectQuorumEstimate returns the narrowest of the estimates of several voter sets, widened to contain each that contradicts it:
 // either may be the wrong one. There must be at least one, and all have the same At.
-func SelectWitness(witnesses []Estimate) Estimate {
-	narrowest := slices.MinFunc(witnesses, func(a, b Estimate) int {
+func SelectQuorumEstimate(estimates []Estimate) Estimate {
+	narrowest := slices.MinFunc(estimates, func(a, b Estimate) int {
 		return cmp.Or(cmp.Compare(a.Symmetric.GetWidth(), b.Symmetric.GetWidth()), cmp.Compare(a.Causal.GetWidth(), b.Causal.GetWidth()))
 	})
 	selected := narrowest
-	for _, other := range witnesses {
+	for _, other := range estimates {
 		if narrowest.Symmetric.intersect(other.Symmetric).GetWidth() < 0 || narrowest.Causal.intersect(other.Causal).GetWidth() < 0 {
 			selected.Symmetric, selected.Causal = selected.Symmetric.enclose(other.Symmetric), selected.Causal.enclose(other.Causal)
 		}
@@ -56,10 +56,10 @@ func SelectWitness(witnesses []Estimate) Estimate {
 	return selected
 }
 
-// BuildWitness combines the estimates of all voters of a range, which have the same At. Each interval of the result
+// BuildQuorumEstimate combines the estimates of all voters of a range, which have the same At. Each interval of the result
 // contains the true time if those of half of the voters do, which an unbounded one does. It is bounded if those of
 // a majority are.
-func BuildWitness(votes []Estimate) Estimate {
+func BuildQuorumEstimate(votes []Estimate) Estimate {
 	return Estimate{
 		At:        votes[0].At,
 		Causal:    selectMedianEnds(votes, func(vote Estimate) Interval { return vote.Causal }),
@@ -81,14 +81,14 @@ func selectMedianEnds(votes []Estimate, getInterval func(Estimate) Interval) Int
 
 // Times are the two intervals that a node acts on. Each contains the true time.
 type Times struct {
-	// Visibility contains the intervals of both the source and the witness, so either may be wrong, or both if they
+	// Visibility contains the intervals of both the source and the quorum estimate, so either may be wrong, or both if they
 	// are over maxSymmetricGap apart. It is Unbounded if either is, or if it would be too wide to schedule with.
 	Visibility Interval
 	// Expiry needs no clock source. If it is too wide to compute a deadline from, it has only its Earliest.
 	Expiry Interval
 }
 
-// GetTimes combines the witness with the node's own reading, which may be older or newer. It does not allocate.
+// GetTimes combines the quorum estimate with the node's own reading, which may be older or newer. It does not allocate.
 func (e *Estimate) GetTimes(reading *Reading) Times {
 	causal, symmetric := e.getIntervals(reading)
 	combined := reading.Wall.enclose(symmetric)
@@ -97,7 +97,7 @@ func (e *Estimate) GetTimes(reading *Reading) Times {
 		combined = combined.enclose(causal)
 	}
 	times := Times{Visibility: combined, Expiry: combined.intersect(causal)}
-	if ownWidth := reading.Wall.GetWidth(); combined.GetWidth()-ownWidth-ownWidth > maxWitnessExcess {
+	if ownWidth := reading.Wall.GetWidth(); combined.GetWidth()-ownWidth-ownWidth > maxEstimateExcess {
 		times.Visibility = Unbounded
 	}
 	if times.Expiry.GetWidth() > maxExpiryWidth {
@@ -106,7 +106,7 @@ func (e *Estimate) GetTimes(reading *Reading) Times {
 	return times
 }
 
-// CompareClock returns by how much the node's own time is ahead of the witness, and the distance between the two
+// CompareClock returns by how much the node's own time is ahead of the quorum estimate, and the distance between the two
 // intervals, which is zero if they overlap. Both are zero if either time is unknown.
 func (e *Estimate) CompareClock(reading Reading) (offset, gap time.Duration) {
 	causal, symmetric := e.getIntervals(&reading)
@@ -115,8 +115,8 @@ func (e *Estimate) CompareClock(reading Reading) (offset, gap time.Duration) {
 		return 0, 0
 	}
 	gap = max(-own.intersect(reference).GetWidth(), 0)
-	if gap == 0 && reference.GetWidth()-own.GetWidth() > maxWitnessExcess {
-		return 0, 0 // The midpoint of a wide witness is no evidence against this node.
+	if gap == 0 && reference.GetWidth()-own.GetWidth() > maxEstimateExcess {
+		return 0, 0 // The midpoint of a wide quorum estimate is no evidence against this node.
 	}
 	return time.Duration(own.getMidpoint() - reference.getMidpoint()), gap
 }
