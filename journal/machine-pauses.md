@@ -23,6 +23,8 @@ So a client sends a bound with each batch of reads. What it can miss is then the
 A first version also made a confirmed read ignore `latest`. No scenario noticed its removal: a confirmation takes a round trip, so the clock has reached the bound after a shorter pause, and the echoes
 reveal a longer one. It was deleted. The margin in turn hid the mutation `r3-no-drift-margin`, so most simulated runs omit the margin.
 
+With real processes and an emulated clock that stops, a read after the pause returned the old value without a bound, and was refused with one.
+
 **A false bound** must harm only its connection, so it causes no resume, and its reads have their own queue and never become entries for that reason.
 
 **Ending the slow reads.** A client keeps its bound until the node reports a resume. The node detects no pause that is shorter than its round trips, or that outlasts its lease streams, and the bound would then take
@@ -32,3 +34,4 @@ reveal a longer one. It was deleted. The margin in turn hid the mutation `r3-no-
 A forwarded read carries no bound either. That one could be fixed within a site, where the forwarding node has samples; between sites their error is a WAN round trip.
 
 **Costs.** Grants did not grow, so writes wait no longer for a failed holder, but a lease tolerates about 170 ms of extra delay instead of 200.
+A bound costs the node 1.3 to 1.4 µs of CPU, and a `GET` 0.8 µs (three runs of two million pipelined commands each, on a busy machine).
