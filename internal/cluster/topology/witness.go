@@ -57,4 +57,4 @@ func (l *SiteLayout) ListUnfencedWitnesses(voters []NodeID, isFenced func(NodeID
 }
 
 // SupportsWitnessLeaseCause reports whether every node can decode the blockage of a voter without a witness lease.
-func (c *Cluster) SupportsWitnessLeaseCause() bool { return c.HasClusterVersion(9) }
+func (c *Cluster) SupportsWitnessLeaseCause() bool { return c.HasClusterVersion(ClusterVersion9) }
