@@ -3,14 +3,16 @@ package changestream
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/admin/adminhttp"
 	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
@@ -28,6 +30,8 @@ var errFinished = errors.New("the read is finished")
 // Options configure a Client.
 type Options struct {
 	Config *config.Config
+	// IgnoresDeployment is set if Config is not from a cluster.toml, and so lacks the deployment ID.
+	IgnoresDeployment bool
 	// Access names a user with the role read-only or read-write, who receives only the keys of its patterns.
 	Access security.ClientAccess
 	// Site is the site to read from. The default is that of the cursor, or else the one whose node answers first.
@@ -91,22 +95,33 @@ func (c *Client) findFirstNode(ctx context.Context) (best probeResult) {
 		if result.err == nil && result.reply.CanServe {
 			return result
 		}
-		if _, isResponse := errors.AsType[*admin.ResponseError](result.err); best.node == nil || best.err != nil && (result.err == nil || isResponse) {
+		if _, isResponse := errors.AsType[*adminhttp.ResponseError](result.err); best.node == nil || best.err != nil && (result.err == nil || isResponse) {
 			best = result
 		}
 	}
 	return best
 }
 
-func (c *Client) newNodeClient(node *topology.Node) *admin.Client {
-	return admin.NewDataClient(c.options.Access, c.options.Config.DeploymentID, node)
+func (c *Client) postRequest(ctx context.Context, node *topology.Node, path string, request Request) (io.ReadCloser, error) {
+	endpoint := adminhttp.Endpoint{Address: node.AdminAddress, Access: c.options.Access}
+	if !c.options.IgnoresDeployment {
+		endpoint.Target = &adminhttp.Target{DeploymentID: c.options.Config.DeploymentID, NodeName: node.Name}
+	}
+	return endpoint.OpenResponse(ctx, http.MethodPost, path, request)
 }
 
 func (c *Client) probeNode(ctx context.Context, node *topology.Node, request Request) probeResult {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	result := probeResult{node: node}
-	if result.err = c.newNodeClient(node).Call(ctx, http.MethodPost, ClusterPath, request, &result.reply); result.err == nil && result.reply.Cluster == nil {
+	body, err := c.postRequest(ctx, node, ClusterPath, request)
+	result := probeResult{node: node, err: err}
+	if err != nil {
+		return result
+	}
+	defer body.Close()
+	if err := json.NewDecoder(io.LimitReader(body, adminhttp.MaxResponseBytes)).Decode(&result.reply); err != nil {
+		result.err = fmt.Errorf("decode the reply of %s to POST %s: %w", node.AdminAddress, ClusterPath, err)
+	} else if result.reply.Cluster == nil {
 		result.err = fmt.Errorf("the reply to %s has no cluster", ClusterPath)
 	}
 	return result

@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/admin/adminhttp"
 )
 
 const connectRetryInterval = 500 * time.Millisecond
@@ -35,7 +35,7 @@ func ConnectWithRetries(ctx context.Context, options Options, reportRetry func(e
 }
 
 func isTransientConnectError(err error) bool {
-	if response, isResponse := errors.AsType[*admin.ResponseError](err); isResponse {
+	if response, isResponse := errors.AsType[*adminhttp.ResponseError](err); isResponse {
 		return response.StatusCode == http.StatusServiceUnavailable
 	}
 	_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)

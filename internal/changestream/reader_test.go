@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/admin/adminhttp"
 	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
@@ -78,7 +78,7 @@ func TestOnlyMostVoterSitesRejectAUserPermanently(t *testing.T) {
 	for _, statusCode := range []int{http.StatusUnauthorized, http.StatusForbidden} {
 		routes := newRouter(cluster, "site-00")
 		for id := topology.NodeID(1); id <= 10; id++ {
-			isPermanent, _ := routes.recordFailure(cluster.GetNode(id), &admin.ResponseError{StatusCode: statusCode})
+			isPermanent, _ := routes.recordFailure(cluster.GetNode(id), &adminhttp.ResponseError{StatusCode: statusCode})
 			require.Equal(t, id == 10, isPermanent, "node %d", id)
 		}
 	}

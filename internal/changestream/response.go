@@ -38,7 +38,7 @@ func (c *Client) sendRequest(ctx context.Context, node *topology.Node, path stri
 	ctx, r.cancel = context.WithCancelCause(ctx)
 	r.silenceTimer = time.AfterFunc(r.silenceTimeout, func() { r.cancel(fmt.Errorf("no data within the timeout of %v", r.silenceTimeout)) })
 	defer r.silenceTimer.Stop()
-	if r.body, err = c.newNodeClient(node).OpenStream(ctx, path, request); err != nil {
+	if r.body, err = c.postRequest(ctx, node, path, request); err != nil {
 		r.cancel(nil)
 		return nil, err
 	}

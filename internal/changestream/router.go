@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/admin/adminhttp"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
@@ -85,7 +85,7 @@ func (r *router) selectUsableNode(ids []topology.NodeID, refused refusals, now t
 func (r *router) recordFailure(node *topology.Node, err error) (isPermanent bool, _ error) {
 	err = fmt.Errorf("node %s: %w", node.Name, err)
 	r.failedNodes[node.ID] = err
-	response, isResponse := errors.AsType[*admin.ResponseError](err)
+	response, isResponse := errors.AsType[*adminhttp.ResponseError](err)
 	if isResponse && (response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden) {
 		r.denyingSites[node.Site] = true
 		return r.isDeniedByMajority(), err
@@ -121,7 +121,7 @@ const ChangedPatternsPrefix = "the key patterns of user "
 
 // IsChangedPatternsError reports whether err is such a node's response.
 func IsChangedPatternsError(err error) bool {
-	response, isResponse := errors.AsType[*admin.ResponseError](err)
+	response, isResponse := errors.AsType[*adminhttp.ResponseError](err)
 	return isResponse && strings.HasPrefix(response.Message, ChangedPatternsPrefix)
 }
 

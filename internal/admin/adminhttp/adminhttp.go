@@ -1,0 +1,86 @@
+// Package adminhttp sends requests to an admin port. Unlike package admin, it imports no part of the server.
+package adminhttp
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+)
+
+// The headers that name the node for which a request is intended.
+const (
+	DeploymentHeader = "Leasekv-Deployment"
+	NodeHeader       = "Leasekv-Node"
+)
+
+// MaxResponseBytes has room for the copies of topology.SlotCount ranges with their lineages.
+const MaxResponseBytes = 32 << 20
+
+// ResponseError is a reply with a status code other than 200.
+type ResponseError struct {
+	StatusCode int
+	Message    string // The response body.
+}
+
+func (e *ResponseError) Error() string {
+	return fmt.Sprintf("%d %s: %.500s", e.StatusCode, http.StatusText(e.StatusCode), e.Message)
+}
+
+// Target is the node for which a request is intended. An address may have passed to a node of another cluster.
+type Target struct {
+	DeploymentID uint64 // Zero if the configuration has no deployment_id.
+	NodeName     string // Empty in a request for any node.
+}
+
+// Endpoint is the admin port of one node.
+type Endpoint struct {
+	Address string
+	Access  security.ClientAccess
+	// Target, unless nil, is the only node that may serve the requests.
+	Target *Target
+}
+
+// OpenResponse sends body as JSON unless it is nil, and returns the body of a response with status code 200, which has no
+// timeout. The error for another status code wraps a *ResponseError.
+func (e Endpoint) OpenResponse(ctx context.Context, method, path string, body any) (io.ReadCloser, error) {
+	var encoded bytes.Buffer
+	if body != nil {
+		if err := json.NewEncoder(&encoded).Encode(body); err != nil {
+			return nil, fmt.Errorf("encode the body of %s %s: %w", method, path, err)
+		}
+	}
+	scheme := "http://"
+	if e.Access.TLSConfig != nil {
+		scheme = "https://"
+	}
+	request, err := http.NewRequestWithContext(ctx, method, scheme+e.Address+path, &encoded)
+	if err != nil {
+		return nil, err
+	}
+	if e.Target != nil {
+		request.Header.Set(DeploymentHeader, topology.FormatID(e.Target.DeploymentID))
+		request.Header.Set(NodeHeader, url.QueryEscape(e.Target.NodeName))
+	}
+	if e.Access.UserName != "" {
+		request.SetBasicAuth(e.Access.UserName, e.Access.Password)
+	}
+	// The transport ignores proxy variables, and keeps no idle connection that a node restart could invalidate.
+	httpClient := http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: e.Access.TLSConfig}}
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	content, _ := io.ReadAll(io.LimitReader(response.Body, MaxResponseBytes)) // The status code is the error even without its text.
+	return nil, fmt.Errorf("%s %s: %w", method, request.URL, &ResponseError{StatusCode: response.StatusCode, Message: string(bytes.TrimSpace(content))})
+}
