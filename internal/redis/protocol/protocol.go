@@ -9,6 +9,7 @@ const AnswerTimeout = 4 * time.Second
 
 // Limits of one command and its reply.
 const (
+	MaxKeySize       = 4 << 10
 	MaxRequestSize   = 16 << 20
 	MaxReplySize     = 16 << 20
 	MaxArgumentCount = 1 << 16

@@ -40,6 +40,11 @@ func (r *Reply) Decode(encoded []byte) error {
 	return err
 }
 
+// DecodeFirst is Decode for the first of several concatenated replies. It returns the others.
+func (r *Reply) DecodeFirst(encoded []byte) (rest []byte, err error) {
+	return r.decodeValue(encoded, 0)
+}
+
 func (r *Reply) decodeValue(input []byte, depth int) (rest []byte, err error) {
 	if depth > maxReplyDepth {
 		return nil, fmt.Errorf("%w: depth exceeds %d", ErrMalformedReply, maxReplyDepth)

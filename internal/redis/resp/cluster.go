@@ -23,6 +23,7 @@ var clusterSubcommands = subcommands{
 	"INFO":    {2, (*connection).handleClusterInfo},
 	"KEYSLOT": {3, (*connection).handleClusterKeySlot},
 	"ROUTES":  {2, (*connection).handleClusterRoutes},
+	"MEMBERS": {2, (*connection).handleClusterMembers},
 	"MYID":    {2, (*connection).handleClusterMyID},
 }
 
@@ -205,13 +206,22 @@ func (c *connection) handleClusterMyID([][]byte) error {
 	return nil
 }
 
+// handleClusterMembers lets a client that knows one address find the other sites.
+func (c *connection) handleClusterMembers([][]byte) error {
+	return c.appendJSON(c.server.backend.GetCluster())
+}
+
 func (c *connection) handleClusterRoutes([][]byte) error {
 	cluster, slotMap := c.server.backend.GetCluster(), c.server.backend.GetSlotMap()
 	var routes slotmap.Routes
 	if node := cluster.GetNode(c.server.options.NodeID); node != nil {
 		routes = slotmap.Routes{Site: node.Site, CanServe: slotMap.CanServe, Intervals: slotmap.ListRoutes(cluster, node.Site, slotMap.ServingNodes)}
 	}
-	encoded, err := json.Marshal(routes)
+	return c.appendJSON(routes)
+}
+
+func (c *connection) appendJSON(value any) error {
+	encoded, err := json.Marshal(value)
 	if err == nil {
 		c.output = command.AppendBulk(c.output, encoded)
 	}

@@ -1,0 +1,153 @@
+package routing
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+
+	"github.com/leasekv/leasekv/internal/redis/protocol"
+)
+
+// Identity is the state that the requests of one connection share.
+type Identity struct {
+	UserName, Password string // UserName is empty in a cluster without users.
+	UsesRESP3          bool
+	// IsLowPriority selects the bulk mode of CLIENT PRIORITY LOW.
+	IsLowPriority bool
+}
+
+// rejectionError is a failure of a handshake that another attempt or another node would repeat.
+type rejectionError struct{ error }
+
+func (e rejectionError) Unwrap() error { return e.error }
+
+func isRejection(err error) bool {
+	_, isFound := errors.AsType[rejectionError](err)
+	return isFound
+}
+
+// poolKey selects the connections that can carry a request to a node.
+type poolKey struct {
+	identity Identity
+	node     *node
+}
+
+// connection has completed its handshake.
+type connection struct {
+	net.Conn
+	socket net.Conn // Below TLS.
+	reader protocol.Reader
+	// hasClock is clear if the node's release lacks CLIENT CLOCK.
+	hasClock bool
+}
+
+// closeSocket never blocks, unlike the Close of a TLS connection.
+func (c *connection) closeSocket() {
+	if c != nil {
+		_ = c.socket.Close()
+	}
+}
+
+func (r *Router) dialNode(ctx context.Context, key poolKey) (*connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout+protocol.AnswerTimeout)
+	defer cancel()
+	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", key.node.address)
+	if err != nil {
+		return nil, err
+	}
+	c := &connection{Conn: socket, socket: socket}
+	stop := context.AfterFunc(ctx, c.closeSocket)
+	if r.options.GetTLSConfig != nil {
+		err = c.startTLS(r.options.GetTLSConfig, key.node.address)
+	}
+	if c.reader = (protocol.Reader{Source: c.Conn, AcceptsRESP3: key.identity.UsesRESP3}); err == nil {
+		err = c.runHandshake(key)
+	}
+	if !stop() {
+		err = fmt.Errorf("handshake: %w", context.Cause(ctx))
+	}
+	if err != nil {
+		c.closeSocket()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *connection) startTLS(getConfig func() (*tls.Config, error), address string) error {
+	configuration, err := getConfig()
+	if err != nil {
+		return err
+	}
+	if configuration.ServerName == "" {
+		configuration = configuration.Clone()
+		configuration.ServerName, _, _ = net.SplitHostPort(address) // The dial has validated address.
+	}
+	c.Conn = tls.Client(c.Conn, configuration)
+	return nil
+}
+
+func (c *connection) runHandshake(key poolKey) error {
+	var commands [][]string
+	if key.identity.UserName != "" {
+		commands = append(commands, []string{"AUTH", key.identity.UserName, key.identity.Password})
+	}
+	if key.identity.UsesRESP3 {
+		commands = append(commands, []string{"HELLO", "3"})
+	}
+	if key.identity.IsLowPriority {
+		commands = append(commands, []string{"CLIENT", "PRIORITY", "LOW"})
+	}
+	var encoded []byte
+	for _, arguments := range commands {
+		encoded = protocol.AppendCommand(encoded, arguments...)
+	}
+	if _, err := c.Write(protocol.AppendCommand(encoded, "CLIENT", "CLOCK")); err != nil {
+		return err
+	}
+	var reply protocol.Reply
+	for range commands {
+		if err := c.readResult(&reply); err != nil {
+			return fmt.Errorf("log in as user %q: %w", key.identity.UserName, err)
+		}
+	}
+	if err := c.readResult(&reply); err != nil && !isUnknownSubcommand(err) {
+		return err
+	}
+	c.hasClock = key.node.clock.RecordReply(&reply, readClock())
+	return nil
+}
+
+// readResult converts an error reply to an error.
+func (c *connection) readResult(reply *protocol.Reply) error {
+	switch err := c.reader.ReadReply(reply); {
+	case err != nil || reply.Kind != protocol.KindError:
+		return err
+	case reply.HasErrorCode("WRONGPASS", "NOAUTH", "NOPERM"):
+		return rejectionError{protocol.Error(reply.Data)}
+	default:
+		return protocol.Error(reply.Data)
+	}
+}
+
+// runCommand returns a reply that is valid until the next read.
+func (c *connection) runCommand(arguments ...string) (reply protocol.Reply, err error) {
+	if _, err = c.Write(protocol.AppendCommand(nil, arguments...)); err == nil {
+		err = c.readResult(&reply)
+	}
+	return reply, err
+}
+
+func isUnknownSubcommand(err error) bool {
+	text, _ := errors.AsType[protocol.Error](err)
+	return strings.HasPrefix(string(text), "ERR unknown subcommand")
+}
+
+// decodeError takes an encoded error reply.
+func decodeError(reply []byte) protocol.Error {
+	text, _, _ := bytes.Cut(reply[1:], []byte("\r\n"))
+	return protocol.Error(text)
+}

@@ -1,0 +1,50 @@
+package routing
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestHedgeDelayFollowsTheFasterCopyThroughStalls(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, latency := range []time.Duration{200 * time.Microsecond, 2 * time.Millisecond, 40 * time.Millisecond} {
+		holders := []*node{new(node), new(node)}
+		for index := range 1000 {
+			sample := latency + time.Duration(random.Int64N(int64(latency/4)))
+			if index%10 == 0 {
+				sample = time.Second
+			}
+			holders[0].latency.addSample(time.Second)
+			holders[1].latency.addSample(sample)
+		}
+		require.InEpsilon(t, 2.5*latency.Seconds(), getHedgeDelay(holders).Seconds(), 0.2)
+	}
+}
+
+func TestBudgetCoversOneStalledCopyButNotTwoSlowOnes(t *testing.T) {
+	const readCount = 100_000
+	for isRefunded, expectedCount := range map[bool]int{true: readCount / 4, false: readCount / readsPerWastedHedge} {
+		var budget hedgeBudget
+		hedgeCount := 0
+		for index := range readCount {
+			if budget.recordRead(); index%4 == 0 && budget.admitHedge(getUrgency(time.Millisecond, time.Millisecond, true)) {
+				if hedgeCount++; isRefunded {
+					budget.refundHedge()
+				}
+			}
+		}
+		require.InEpsilon(t, expectedCount, hedgeCount, 0.1)
+	}
+}
+
+func TestWaitsForWritesLeaveHedgesForAStall(t *testing.T) {
+	var budget hedgeBudget
+	for budget.admitHedge(getUrgency(time.Millisecond, time.Millisecond, false)) {
+	}
+	for range hedgesPerUrgency {
+		require.True(t, budget.admitHedge(getUrgency(time.Millisecond, time.Millisecond, true)))
+	}
+}

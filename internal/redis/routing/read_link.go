@@ -1,0 +1,125 @@
+package routing
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/leasekv/leasekv/internal/redis/protocol"
+)
+
+// maxInlineSize unanswered bytes fit in any socket's send buffer, so the goroutine that starts a read writes them itself.
+const maxInlineSize = 8 << 10
+
+var errUnexpectedReply = errors.New("a reply arrived without a command")
+
+// readLink is a connection for reads.
+type readLink struct {
+	pool       *readPool
+	connection *connection
+
+	// The mutex of the Reader guards these fields.
+	attempts       []readAttempt
+	unansweredSize int
+	hash           uint64
+	// progressAt is the time of the last reply, or of the last attempt that found the link idle.
+	progressAt instant
+	// These describe the replies to attempts[0] so far.
+	replyCount       int
+	replies, refusal []byte
+
+	outputMutex           sync.Mutex
+	output, flushedOutput []byte
+	// isFlushing is set while a call of flushOutput is pending or running.
+	isFlushing bool
+	mayBlock   bool
+}
+
+func (l *readLink) sendAttempt(a readAttempt, now instant) {
+	if a.sentAt = now; len(l.attempts) == 0 {
+		l.progressAt = now
+	}
+	l.attempts, l.unansweredSize = append(l.attempts, a), l.unansweredSize+a.size
+	l.outputMutex.Lock()
+	defer l.outputMutex.Unlock()
+	if l.connection.hasClock {
+		l.output = l.pool.node.clock.AppendBound(l.output, max(now, a.read.startedAt))
+	}
+	l.output = append(l.output, a.read.Commands...)
+	if l.mayBlock = l.unansweredSize > maxInlineSize; !l.isFlushing {
+		l.isFlushing, l.pool.reader.unflushedLinks = true, append(l.pool.reader.unflushedLinks, l)
+	}
+}
+
+// flushOutput continues on a new goroutine if a write may block, unless isBlockingAllowed is set.
+func (l *readLink) flushOutput(isBlockingAllowed bool) {
+	l.outputMutex.Lock()
+	defer l.outputMutex.Unlock()
+	for len(l.output) > 0 {
+		if l.mayBlock && !isBlockingAllowed {
+			go l.flushOutput(true)
+			return
+		}
+		l.output, l.flushedOutput = l.flushedOutput[:0], l.output
+		l.outputMutex.Unlock()
+		if _, err := l.connection.Write(l.flushedOutput); err != nil {
+			l.connection.closeSocket() // receiveReplies then fails.
+		}
+		if l.outputMutex.Lock(); cap(l.flushedOutput) > maxInlineSize {
+			l.flushedOutput = nil
+		}
+	}
+	l.isFlushing = false
+}
+
+func (l *readLink) receiveReplies() error {
+	var clockReply protocol.Reply
+	for isAttemptStart := true; ; {
+		var refusal []byte
+		if isAttemptStart && l.connection.hasClock {
+			if err := l.connection.reader.ReadReply(&clockReply); err != nil {
+				return err
+			}
+			if !l.pool.node.clock.RecordReply(&clockReply, readClock()) { // Without the bound, the replies could be stale.
+				refusal = slices.Concat([]byte("-"), clockReply.Data)
+			}
+		}
+		reply, err := l.connection.reader.ReadEncodedReply()
+		if err != nil {
+			return err
+		}
+		if refusal == nil && protocol.ClassifyReply(reply).IsTransient() {
+			refusal = reply
+		}
+		if isAttemptStart, err = l.addReply(reply, refusal); err != nil {
+			return err
+		}
+	}
+}
+
+func (l *readLink) addReply(reply, refusal []byte) (isAttemptEnd bool, _ error) {
+	r, now := l.pool.reader, readClock()
+	r.mutex.Lock()
+	defer r.releaseMutex()
+	if len(l.attempts) == 0 {
+		return false, errUnexpectedReply
+	}
+	if l.replies != nil {
+		reply = append(l.replies, reply...)
+	}
+	if l.refusal != nil {
+		refusal = l.refusal
+	}
+	a := l.attempts[0]
+	if l.progressAt, l.replyCount = now, l.replyCount+1; l.replyCount < a.commandCount {
+		l.replies, l.refusal = reply, refusal
+		return false, nil
+	}
+	l.replyCount, l.replies, l.refusal = 0, nil, nil
+	l.attempts, l.unansweredSize = slices.Delete(l.attempts, 0, 1), l.unansweredSize-a.size
+	if len(l.attempts) == 0 {
+		l.pool.releaseLink(l, now)
+	}
+	r.finishAttempt(a, l.pool.node, reply, refusal, now)
+	return true, nil
+}

@@ -1,0 +1,183 @@
+package routing
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/redis/protocol"
+)
+
+const (
+	// spareLinkCount idle links take a burst of reads, or of hedges, without a handshake.
+	spareLinkCount = 4
+	// maxReadLinkCount bounds the links of a pool. Beyond it, different reads share a link.
+	maxReadLinkCount = 512
+	// maxLinkDepth bounds the unanswered attempts of a link.
+	maxLinkDepth = 128
+	// minDialLimit concurrent handshakes are always allowed. A pool with more links may double in each round of them.
+	minDialLimit        = 8
+	redialDelay         = 100 * time.Millisecond
+	readLinkIdleTimeout = time.Minute
+	poolIdleTimeout     = 5 * time.Minute
+	maintenanceInterval = time.Second
+)
+
+// readPool has the links of one identity to one node. A connection's replies come in order, so an attempt gets a link of
+// its own: a read that waits for a write of its key then delays no other. Only equal reads share a link, since they wait
+// for the same writes. A busy key therefore cannot use up the links.
+type readPool struct {
+	poolKey
+	reader    *Reader
+	links     map[*readLink]struct{}
+	idleLinks []*readLink // The most recently used is last.
+	// linksByHash has a busy link for the hash of the commands that it carries.
+	linksByHash          map[uint64]*readLink
+	waitingAttempts      []readAttempt
+	dialCount            int
+	redialAt, lastUsedAt instant
+}
+
+func (r *Reader) getPool(key poolKey) *readPool {
+	p := r.pools[key]
+	if p == nil {
+		p = &readPool{poolKey: key, reader: r, links: make(map[*readLink]struct{}), linksByHash: make(map[uint64]*readLink), lastUsedAt: readClock()}
+		r.pools[key] = p
+	}
+	return p
+}
+
+func (p *readPool) addAttempt(a readAttempt, now instant) {
+	if p.lastUsedAt = now; !p.assignLink(a, now) {
+		p.waitingAttempts = append(p.waitingAttempts, a)
+	}
+	p.dialIfNeeded(now)
+}
+
+func (p *readPool) assignLink(a readAttempt, now instant) (isSent bool) {
+	l := p.linksByHash[a.read.hash]
+	if l == nil || len(l.attempts) >= maxLinkDepth {
+		if len(p.idleLinks) == 0 {
+			return false
+		}
+		l, p.idleLinks = p.idleLinks[len(p.idleLinks)-1], p.idleLinks[:len(p.idleLinks)-1]
+		l.hash, p.linksByHash[a.read.hash] = a.read.hash, l
+	}
+	l.sendAttempt(a, now)
+	return true
+}
+
+// releaseLink takes a link without attempts.
+func (p *readPool) releaseLink(l *readLink, now instant) {
+	p.unlistLink(l)
+	p.idleLinks = append(p.idleLinks, l)
+	for isAtLimit := len(p.links) >= maxReadLinkCount || now < p.redialAt; len(p.waitingAttempts) > 0; {
+		if a := p.waitingAttempts[0]; a.isNeeded() && !p.assignLink(a, now) {
+			if !isAtLimit || len(l.attempts) >= maxLinkDepth {
+				return
+			}
+			l.sendAttempt(a, now)
+		}
+		p.waitingAttempts[0], p.waitingAttempts = readAttempt{}, p.waitingAttempts[1:]
+	}
+}
+
+func (p *readPool) unlistLink(l *readLink) {
+	if p.linksByHash[l.hash] == l {
+		delete(p.linksByHash, l.hash)
+	}
+}
+
+func (p *readPool) dialIfNeeded(now instant) {
+	isStranded := len(p.waitingAttempts) > 0 && len(p.links)+p.dialCount == 0
+	if p.reader.isClosed || now < p.redialAt && !isStranded {
+		return
+	}
+	dialLimit := min(max(minDialLimit, len(p.links)), maxReadLinkCount-len(p.links))
+	if p.node.isDown.Load() {
+		dialLimit = min(dialLimit, 1)
+	}
+	for p.dialCount < min(spareLinkCount+len(p.waitingAttempts)-len(p.idleLinks), dialLimit) {
+		p.dialCount++
+		p.reader.goroutines.Go(p.runLink)
+	}
+}
+
+func (p *readPool) runLink() {
+	r := p.reader
+	c, err := r.router.dialNode(r.ctx, p.poolKey)
+	l := &readLink{pool: p, connection: c, progressAt: readClock()}
+	r.mutex.Lock()
+	defer r.releaseMutex()
+	if p.dialCount--; err != nil {
+		p.handleDialFailure(p.node.describeFailure(err), readClock())
+		return
+	}
+	p.links[l] = struct{}{}
+	p.releaseLink(l, readClock())
+	p.dialIfNeeded(readClock())
+	r.releaseMutex()
+	stop := context.AfterFunc(r.ctx, c.closeSocket)
+	err = l.receiveReplies()
+	stop()
+	r.mutex.Lock()
+	p.removeLink(l, err, readClock())
+}
+
+func (p *readPool) handleDialFailure(cause error, now instant) {
+	if p.redialAt = now + redialDelay; len(p.links) > 0 {
+		return
+	}
+	if !isRejection(cause) {
+		p.node.isDown.Store(true)
+	}
+	attempts := p.waitingAttempts
+	p.waitingAttempts = nil
+	for _, a := range attempts {
+		p.reader.failAttempt(a, cause, now)
+	}
+}
+
+// removeLink has no effect on a link that was removed before.
+func (p *readPool) removeLink(l *readLink, cause error, now instant) {
+	go l.connection.closeSocket() // It waits for the goroutines that are in a call of the socket.
+	delete(p.links, l)
+	p.unlistLink(l)
+	p.idleLinks = slices.DeleteFunc(p.idleLinks, func(other *readLink) bool { return other == l })
+	attempts := l.attempts
+	l.attempts = nil
+	for _, a := range attempts {
+		p.reader.failAttempt(a, p.node.describeFailure(cause), now)
+	}
+	if len(p.waitingAttempts) > 0 {
+		p.dialIfNeeded(now)
+	}
+}
+
+func (r *Reader) maintainPools() {
+	for {
+		select {
+		case <-r.ctx.Done():
+			return
+		case <-time.After(maintenanceInterval):
+		}
+		r.mutex.Lock()
+		for key, p := range r.pools {
+			if p.removeUnusedLinks(readClock()); len(p.links)+p.dialCount == 0 {
+				delete(r.pools, key)
+			}
+		}
+		r.releaseMutex()
+	}
+}
+
+func (p *readPool) removeUnusedLinks(now instant) {
+	p.waitingAttempts = slices.DeleteFunc(p.waitingAttempts, func(a readAttempt) bool { return !a.isNeeded() })
+	for l := range p.links {
+		isSurplus := len(p.idleLinks) > spareLinkCount || now-p.lastUsedAt > poolIdleTimeout
+		if silence := now - l.progressAt; len(l.attempts) > 0 && silence > protocol.AnswerTimeout+silenceMargin || isSurplus && silence > readLinkIdleTimeout {
+			p.removeLink(l, fmt.Errorf("no reply for %v", silence.Round(time.Millisecond)), now)
+		}
+	}
+}

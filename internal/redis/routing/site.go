@@ -1,0 +1,89 @@
+package routing
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/slotmap"
+)
+
+// node is the client port of a node.
+type node struct {
+	address string
+	site    *site
+	clock   NodeClock
+	probe   nodeProbe
+	latency latencyEstimate
+	// isDown is set from a failed connection or probe until a probe succeeds.
+	isDown atomic.Bool
+	// lastReplyAt is the instant of the last reply to a read or a probe. lateSince is that of the first read that has been
+	// late since then, or zero.
+	lastReplyAt, lateSince atomic.Int64
+}
+
+func (n *node) recordReply(now instant) {
+	n.lastReplyAt.Store(int64(now))
+	n.lateSince.Store(0)
+}
+
+func (n *node) describeFailure(cause error) error { return fmt.Errorf("node %s: %w", n.address, cause) }
+
+// routeTable is the slot map of a site. It is immutable.
+type routeTable struct {
+	nodes      []*node
+	firstSlots []topology.Slot
+	// holders has the nodes of the interval that starts at each of firstSlots, starting with the one that serves it.
+	holders [][]*node
+}
+
+func (t *routeTable) findInterval(slot topology.Slot) int {
+	return max(sort.Search(len(t.firstSlots), func(index int) bool { return t.firstSlots[index] > slot })-1, 0)
+}
+
+type site struct {
+	name  string
+	table atomic.Pointer[routeTable]
+	// roundTrip is the shortest of any probe, or zero.
+	roundTrip atomic.Int64
+
+	mutex sync.Mutex
+	// nodesByAddress outlives a node's removal from the table, so that the bound of its clock is never forgotten.
+	nodesByAddress map[string]*node
+}
+
+func (s *site) getRoundTrip() time.Duration { return time.Duration(s.roundTrip.Load()) }
+
+func (s *site) getHolders(slot topology.Slot) []*node {
+	table := s.table.Load()
+	return table.holders[table.findInterval(slot)]
+}
+
+// setRoutes ignores intervals unless they give every slot a node.
+func (s *site) setRoutes(intervals []slotmap.RouteInterval) {
+	if len(intervals) == 0 || slices.ContainsFunc(intervals, func(interval slotmap.RouteInterval) bool { return len(interval.Addresses) == 0 }) {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	table := new(routeTable)
+	for _, interval := range intervals {
+		var holders []*node
+		for _, address := range interval.Addresses {
+			holder := s.nodesByAddress[address]
+			if holder == nil {
+				holder = &node{address: address, site: s}
+				s.nodesByAddress[address] = holder
+			}
+			if holders = append(holders, holder); !slices.Contains(table.nodes, holder) {
+				table.nodes = append(table.nodes, holder)
+			}
+		}
+		table.firstSlots, table.holders = append(table.firstSlots, interval.FirstSlot), append(table.holders, holders)
+	}
+	s.table.Store(table)
+}

@@ -1,0 +1,207 @@
+package routing
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/slotmap"
+)
+
+const (
+	surveyInterval = time.Minute
+	// A survey asks another node of a site after each surveyStagger without an answer, up to surveyedNodesPerSite.
+	surveyStagger        = 250 * time.Millisecond
+	surveyedNodesPerSite = 3
+	// A site replaces the home site only if it has half the round trip, and saves minRoundTripGain.
+	minRoundTripGain = 5 * time.Millisecond
+)
+
+// survey finds the cluster's sites, and measures the round trip to each.
+type survey struct {
+	router  *Router
+	queries sync.WaitGroup
+
+	mutex          sync.Mutex
+	isSiteQueried  map[*site]bool
+	hasAnswer      bool
+	hasMemberQuery bool // A query is reading, or has read, the membership.
+	failure        error
+}
+
+func (r *Router) repeatSurveys() {
+	r.surveyErr = r.runSurvey()
+	close(r.hasSurvey)
+	for {
+		select {
+		case <-r.ctx.Done():
+			return
+		case <-time.After(surveyInterval):
+			_ = r.runSurvey() // Requests report a lasting failure.
+		}
+	}
+}
+
+// runSurvey returns the reason for which the Router would have no home site.
+func (r *Router) runSurvey() error {
+	s := &survey{router: r, isSiteQueried: make(map[*site]bool)}
+	for _, address := range r.options.Addresses {
+		s.queries.Go(func() { s.queryNode(&node{address: address}) })
+	}
+	s.queryNewSites()
+	if s.queries.Wait(); s.hasAnswer {
+		return fmt.Errorf("site %q is not among the sites that the nodes have reported", r.options.Site)
+	} else if isRejection(s.failure) {
+		return s.failure
+	} else if r.options.GetTLSConfig == nil && (errors.Is(s.failure, io.EOF) || errors.Is(s.failure, syscall.ECONNRESET)) {
+		return fmt.Errorf("the cluster closes the connection, and may require TLS: %w", s.failure)
+	}
+	return fmt.Errorf("no node of the cluster answers: %w", s.failure)
+}
+
+func (s *survey) queryNewSites() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, target := range s.router.listKnownSites() {
+		if !s.isSiteQueried[target] {
+			s.isSiteQueried[target] = true
+			s.queries.Go(func() { s.querySite(target) })
+		}
+	}
+}
+
+func (s *survey) querySite(target *site) {
+	nodes := target.table.Load().nodes
+	results := make(chan bool, surveyedNodesPerSite)
+	for _, index := range rand.Perm(len(nodes))[:min(len(nodes), surveyedNodesPerSite)] {
+		s.queries.Go(func() { results <- s.queryNode(nodes[index]) })
+		select {
+		case isAnswered := <-results:
+			if isAnswered {
+				return
+			}
+		case <-time.After(surveyStagger):
+		}
+	}
+}
+
+func (s *survey) queryNode(n *node) (isAnswered bool) {
+	var probe nodeProbe
+	defer probe.closeConnection()
+	routes, roundTrip, err := probe.queryRoutes(s.router, n)
+	if err == nil && !s.router.recordAnswer(routes, roundTrip) {
+		err = errors.New("the node's site holds no data")
+	}
+	s.mutex.Lock()
+	needsMembers := err == nil && !s.hasMemberQuery
+	if err == nil {
+		s.hasAnswer, s.hasMemberQuery = true, true
+	} else if !isRejection(s.failure) {
+		s.failure = n.describeFailure(err)
+	}
+	s.mutex.Unlock()
+	if needsMembers {
+		s.readMembers(probe.connection)
+	}
+	return err == nil
+}
+
+// readMembers leaves the known sites unchanged if the node fails, or its release lacks the command.
+func (s *survey) readMembers(c *connection) {
+	cluster := new(topology.Cluster)
+	if reply, err := c.runCommand("CLUSTER", "MEMBERS"); err != nil || json.Unmarshal(reply.Data, cluster) != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.hasMemberQuery = false
+		return
+	}
+	s.router.cluster.Store(cluster)
+	s.router.addSites(cluster)
+	s.queryNewSites()
+}
+
+// addSites makes the sites of cluster the known ones. A site that answers keeps the routes that it has reported.
+func (r *Router) addSites(cluster *topology.Cluster) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	isAnswering := func(s *site) bool {
+		ranked := r.rankedSites.Load()
+		return ranked != nil && slices.Contains(*ranked, s) && selectResponsiveNode(s.table.Load().nodes, nil) != nil
+	}
+	for _, configured := range cluster.Sites {
+		if !isAnswering(r.sitesByName[configured.Name]) {
+			r.setSiteRoutes(configured.Name, slotmap.ListRoutes(cluster, configured.Name, nil))
+		}
+	}
+	maps.DeleteFunc(r.sitesByName, func(name string, s *site) bool {
+		return cluster.FindSite(name) == nil && name != r.options.Site && !isAnswering(s)
+	})
+	r.rankSites()
+}
+
+// setSiteRoutes returns nil if the site has no valid routes. It requires the mutex.
+func (r *Router) setSiteRoutes(name string, intervals []slotmap.RouteInterval) *site {
+	s := r.sitesByName[name]
+	if s == nil {
+		s = &site{name: name, nodesByAddress: make(map[string]*node)}
+	}
+	if s.setRoutes(intervals); s.table.Load() == nil {
+		return nil
+	}
+	r.sitesByName[name] = s
+	return s
+}
+
+func (r *Router) listKnownSites() []*site {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Collect(maps.Values(r.sitesByName))
+}
+
+// recordAnswer adopts the routes of a site, and ranks the sites again.
+func (r *Router) recordAnswer(routes slotmap.Routes, roundTrip time.Duration) (hasRoutes bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	s := r.setSiteRoutes(routes.Site, routes.Intervals)
+	if s == nil {
+		return false
+	}
+	s.roundTrip.Store(int64(max(min(roundTrip, cmp.Or(s.getRoundTrip(), roundTrip)), 1)))
+	r.rankSites()
+	return true
+}
+
+// rankSites requires the mutex.
+func (r *Router) rankSites() {
+	sites := slices.DeleteFunc(slices.Collect(maps.Values(r.sitesByName)), func(s *site) bool { return s.getRoundTrip() == 0 })
+	slices.SortFunc(sites, func(left, right *site) int {
+		return cmp.Or(cmp.Compare(left.getRoundTrip(), right.getRoundTrip()), cmp.Compare(left.name, right.name))
+	})
+	if len(sites) == 0 {
+		return
+	}
+	home, previous := sites[0], r.rankedSites.Load()
+	if r.options.Site != "" {
+		home = r.sitesByName[r.options.Site]
+	} else if previous != nil && r.sitesByName[(*previous)[0].name] == (*previous)[0] &&
+		(*previous)[0].getRoundTrip() < 2*home.getRoundTrip()+minRoundTripGain {
+		home = (*previous)[0]
+	}
+	if home == nil {
+		return
+	}
+	sites = slices.Insert(slices.DeleteFunc(sites, func(s *site) bool { return s == home }), 0, home)
+	sites = sites[:min(len(sites), r.options.SiteCount)]
+	if r.rankedSites.Store(&sites); previous == nil {
+		close(r.hasRoutes)
+	}
+}

@@ -1,0 +1,234 @@
+package routing
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
+)
+
+// The delay before a refused write is sent again is about its age, within these bounds. That of a bulk write is the first,
+// because the nodes pace it.
+const (
+	minWriteRetryDelay = 100 * time.Millisecond
+	maxWriteRetryDelay = time.Second
+)
+
+// ResendRule says what follows an attempt with an unknown outcome.
+type ResendRule uint8
+
+const (
+	// ResendNever ends the write with ErrUncertain.
+	ResendNever ResendRule = iota
+	// ResendOnce is for commands under ONCE whose ID keys outlast Write.Deadline. At most one attempt takes effect.
+	ResendOnce
+	// ResendIdempotent is for commands that may take effect several times. The write ends after the deadline of every attempt.
+	ResendIdempotent
+)
+
+// Encoding describes the commands of an attempt: one command, or MULTI, other commands and EXEC.
+type Encoding struct {
+	CommandCount int
+	ResendRule   ResendRule
+}
+
+// Operation is the caller's side of a Write. Its methods are called one at a time. mayHaveRun is set if an earlier attempt
+// has an unknown outcome.
+type Operation interface {
+	// AppendAttempt appends the commands of the next attempt. It must not call the Writer.
+	AppendAttempt(buffer []byte, mayHaveRun bool) ([]byte, Encoding)
+	// HandleReply gets each reply that is neither a transient refusal nor uncertain. That of a transaction is the reply to
+	// EXEC, or the error that aborted it. Unless it returns true, another attempt follows.
+	HandleReply(reply []byte, mayHaveRun bool) (isAccepted bool)
+	// Finish is the last call. From then on, no attempt can take effect after a write that starts later, at any client.
+	// err is nil after an accepted reply, and otherwise wraps ErrRefused or ErrUncertain.
+	Finish(err error)
+}
+
+// Write is one command or transaction. It has no order with the writes that start before its Finish.
+type Write struct {
+	Identity Identity
+	Slot     topology.Slot
+	// Deadline is the time from which no leader accepts the write. With the zero value, attempts continue until StopWrite.
+	Deadline  time.Time
+	Operation Operation
+	// Reservation, if not nil, carries the only attempt.
+	Reservation *Reservation
+
+	// The mutex of the Writer guards the other fields.
+	attempt    *writeAttempt // The one that is queued or awaits its reply, or nil.
+	timer      *time.Timer
+	triedNodes []*node
+	startedAt  instant
+	// abandonedUntil is the latest deadline of an attempt that was sent, is not awaited, and could still take effect.
+	retryAt, abandonedUntil instant
+	// stopCause, once set, prevents further attempts.
+	stopCause, lastFailure error
+	mayHaveRun             bool
+	state                  writeState
+}
+
+type writeState uint8
+
+const (
+	writeUnanswered writeState = iota
+	writeInHandler             // Operation.HandleReply is running.
+	writeAnswered
+	writeFinished
+)
+
+// writeAttempt is a Write at one node. It is abandoned once it differs from write.attempt.
+type writeAttempt struct {
+	write *Write
+	// The other fields are zero until it is sent. followsDeadline is set if a CLIENT DEADLINE precedes it.
+	Encoding
+	sentAt, deadline instant
+	followsDeadline  bool
+}
+
+func (a *writeAttempt) isAwaited() bool { return a.write.attempt == a }
+
+// advanceWrite takes the step that is due, and sets the timer for the next one.
+func (w *Writer) advanceWrite(write *Write, now instant) {
+	if write.state == writeInHandler || write.state == writeFinished {
+		return
+	}
+	deadline := write.getDeadline()
+	if now >= deadline && write.stopCause == nil {
+		write.stopCause = context.DeadlineExceeded
+	}
+	if a := write.attempt; a != nil && write.stopCause != nil && now >= a.deadline {
+		write.abandonAttempt(write.lastFailure)
+	}
+	isRunning := write.state == writeUnanswered && write.stopCause == nil
+	switch {
+	case write.attempt != nil && !isRunning:
+		w.setTimer(write, write.attempt.deadline-now)
+	case write.attempt != nil:
+	case isRunning && now < write.retryAt:
+		w.setTimer(write, min(write.retryAt, deadline)-now)
+	case isRunning:
+		if !write.Deadline.IsZero() {
+			w.setTimer(write, deadline-now)
+		}
+		w.queueAttempt(write, now)
+	case now < write.abandonedUntil:
+		w.setTimer(write, write.abandonedUntil-now)
+	default:
+		w.finishWrite(write)
+	}
+}
+
+func (write *Write) getDeadline() instant {
+	if write.Deadline.IsZero() {
+		return math.MaxInt64
+	}
+	return write.Deadline.Sub(clockOrigin)
+}
+
+func (w *Writer) setTimer(write *Write, delay time.Duration) {
+	if write.timer != nil {
+		write.timer.Reset(delay)
+		return
+	}
+	write.timer = time.AfterFunc(delay, func() {
+		w.mutex.Lock()
+		defer w.releaseMutex()
+		w.advanceWrite(write, readClock())
+	})
+}
+
+// abandonAttempt stops waiting for the current attempt.
+func (write *Write) abandonAttempt(cause error) {
+	a := write.attempt
+	write.attempt, write.lastFailure = nil, cause
+	if a.sentAt != 0 {
+		write.mayHaveRun, write.abandonedUntil = true, max(write.abandonedUntil, a.deadline)
+	}
+	if a.sentAt != 0 && a.ResendRule == ResendNever || write.Reservation != nil || isRejection(cause) {
+		write.stopAttempts(cause)
+	}
+}
+
+func (write *Write) stopAttempts(cause error) {
+	if write.stopCause == nil {
+		write.stopCause = cause
+	}
+}
+
+func (write *Write) postponeRetry(now instant) {
+	delay := minWriteRetryDelay
+	if !write.Identity.IsLowPriority {
+		delay = min(max(now-write.startedAt, delay), maxWriteRetryDelay)
+	}
+	write.retryAt, write.triedNodes = now+delay/2+rand.N(delay/2), write.triedNodes[:0]
+}
+
+// handleReply releases the mutex while the Operation runs.
+func (w *Writer) handleReply(a *writeAttempt, source *node, reply []byte) {
+	write, outcome := a.write, protocol.ClassifyReply(reply)
+	write.attempt = nil
+	if a.ResendRule == ResendOnce && write.mayHaveRun && !outcome.IsTransient() {
+		// An error may come from before the ID key was read. It then says nothing of the earlier attempt.
+		if failure := findError(a.Encoding, reply); failure != nil {
+			reply, outcome = failure, protocol.Uncertain
+			if protocol.ClassifyReply(failure) != protocol.Uncertain {
+				a.ResendRule = ResendNever
+			}
+		}
+	}
+	if outcome == protocol.Uncertain || outcome.IsTransient() {
+		// A node sends UNCERTAIN only after the deadline of each copy of the write, so there is none to wait for.
+		write.lastFailure, write.mayHaveRun = source.describeFailure(decodeError(reply)), write.mayHaveRun || outcome == protocol.Uncertain
+		if outcome == protocol.Uncertain && a.ResendRule == ResendNever || write.Reservation != nil {
+			write.stopAttempts(write.lastFailure)
+		} else if outcome != protocol.Unavailable {
+			write.postponeRetry(readClock())
+		}
+	} else {
+		write.state = writeInHandler
+		mayHaveRun := write.mayHaveRun
+		w.releaseMutex()
+		isAccepted := write.Operation.HandleReply(reply, mayHaveRun)
+		w.mutex.Lock()
+		if write.state, write.retryAt, write.triedNodes = writeUnanswered, 0, write.triedNodes[:0]; isAccepted {
+			write.state = writeAnswered
+		}
+		if isAccepted && a.ResendRule == ResendOnce { // The ID key now stops the abandoned attempts.
+			write.abandonedUntil = 0
+		}
+	}
+	w.advanceWrite(write, readClock())
+}
+
+// findError returns reply if it is an error, or else the first error among the replies of a transaction, or nil.
+func findError(encoding Encoding, reply []byte) []byte {
+	candidates := [][]byte{reply}
+	if encoding.CommandCount > 1 && protocol.Kind(reply[0]) == protocol.KindArray {
+		candidates = protocol.SplitArrayReply(reply)
+	}
+	if index := slices.IndexFunc(candidates, protocol.IsErrorReply); index >= 0 {
+		return candidates[index]
+	}
+	return nil
+}
+
+func (w *Writer) finishWrite(write *Write) {
+	var err error
+	switch {
+	case write.state == writeAnswered:
+	case write.mayHaveRun:
+		err = describeOutcome(ErrUncertain, write.stopCause, write.lastFailure)
+	default:
+		err = describeOutcome(ErrRefused, write.stopCause, write.lastFailure)
+	}
+	if write.state = writeFinished; write.timer != nil {
+		write.timer.Stop()
+	}
+	delete(w.writes, write)
+	w.finishedWrites = append(w.finishedWrites, finishedWrite{write.Operation, err})
+}

@@ -1,0 +1,181 @@
+package routing
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// maxWriteLinkCount links to a node limit the writes whose replies wait behind that of one slow write.
+	maxWriteLinkCount = 16
+	// bulkLinkCount multiplies the limit of 16,384 unanswered commands of a connection.
+	bulkLinkCount = 2
+	// The bulk writes of slotsPerGroup slots, a range of the default size, share a link, and so the messages between nodes.
+	slotsPerGroup = 32
+	// A link with backlogLength unsent attempts has a backlog.
+	backlogLength     = 64
+	linkCheckInterval = 100 * time.Millisecond
+	// writeLinkIdleTimeout limits the drift margin of a link's deadlines to 60 ms.
+	writeLinkIdleTimeout = 30 * time.Second
+)
+
+var errNodeDown = errors.New("the node fails its health check")
+
+// Reservation is a connection for the writes of one caller, who needs its state, such as watched keys.
+type Reservation struct {
+	link *writeLink // Nil until the first write.
+}
+
+// ReleaseReservation follows the Finish of its writes. The connection is reused if isStateless is set.
+func (w *Writer) ReleaseReservation(reservation *Reservation, isStateless bool) {
+	w.mutex.Lock()
+	defer w.releaseMutex()
+	if l := reservation.link; l != nil && isStateless {
+		l.isReserved = false
+	} else if l != nil {
+		w.removeLink(l, ErrClosed)
+	}
+}
+
+func (w *Writer) queueAttempt(write *Write, now instant) {
+	l := w.selectLink(write)
+	write.attempt, write.triedNodes = &writeAttempt{write: write}, append(write.triedNodes, l.node)
+	if l.failure != nil { // It is reserved.
+		write.abandonAttempt(l.failure)
+		w.advanceWrite(write, now)
+		return
+	}
+	if next := w.router.selectNode(write.Slot, write.triedNodes); next == nil || next.isDown.Load() && !l.node.isDown.Load() {
+		write.postponeRetry(now) // No other node is worth an immediate attempt.
+	}
+	l.queue = append(l.queue, write.attempt)
+	l.wakeSender()
+}
+
+func (w *Writer) selectLink(write *Write) *writeLink {
+	if write.Reservation != nil && write.Reservation.link != nil {
+		return write.Reservation.link
+	}
+	if w.options.UsesAllSites {
+		if l := w.selectLinkOfAnySite(write); l != nil {
+			return l
+		}
+	}
+	target := w.router.selectNode(write.Slot, write.triedNodes)
+	if target == nil { // The routes have changed.
+		target = w.router.selectNode(write.Slot, nil)
+	}
+	return w.getLink(write, target)
+}
+
+// selectLinkOfAnySite keeps the writes of a slot at one site, unless that site has a backlog or a failure and another has none.
+func (w *Writer) selectLinkOfAnySite(write *Write) (selected *writeLink) {
+	sites := w.router.getSites()
+	for offset := range sites {
+		s := sites[(int(write.Slot)/slotsPerGroup/bulkLinkCount+offset)%len(sites)]
+		if target := selectResponsiveNode(s.getHolders(write.Slot), write.triedNodes); target != nil {
+			l := w.getLink(write, target)
+			if len(l.queue)+len(l.sorted) < backlogLength {
+				return l
+			}
+			selected = cmp.Or(selected, l)
+		}
+	}
+	return selected
+}
+
+// getLink returns the least busy link to target. It opens another if none is idle.
+func (w *Writer) getLink(write *Write, target *node) (selected *writeLink) {
+	key := poolKey{write.Identity, target}
+	shared := make([]*writeLink, 0, maxWriteLinkCount)
+	for _, l := range w.links[key] {
+		if !l.isReserved {
+			if shared = append(shared, l); selected == nil || l.getLoad() < selected.getLoad() {
+				selected = l
+			}
+		}
+	}
+	switch isBusy := selected == nil || selected.getLoad() > 0; {
+	case write.Reservation != nil:
+		if isBusy {
+			selected = w.openLink(key)
+		}
+		selected.isReserved, write.Reservation.link = true, selected
+	case write.Identity.IsLowPriority && len(shared) >= bulkLinkCount:
+		selected = shared[int(write.Slot)/slotsPerGroup%bulkLinkCount]
+	case isBusy && len(shared) < maxWriteLinkCount:
+		selected = w.openLink(key)
+	}
+	return selected
+}
+
+func (w *Writer) openLink(key poolKey) *writeLink {
+	l := &writeLink{poolKey: key, writer: w, wakeup: make(chan struct{}, 1), progressAt: readClock()}
+	l.ctx, l.cancel = context.WithCancel(w.ctx)
+	w.links[key] = append(w.links[key], l)
+	w.goroutines.Go(func() {
+		err := l.runConnection()
+		w.mutex.Lock()
+		defer w.releaseMutex()
+		w.removeLink(l, err)
+	})
+	return l
+}
+
+// removeLink has no effect on a link that was removed before.
+func (w *Writer) removeLink(l *writeLink, cause error) {
+	if l.failure != nil {
+		return
+	}
+	l.cancel()
+	l.failure = l.node.describeFailure(cause)
+	if w.links[l.poolKey] = slices.DeleteFunc(w.links[l.poolKey], func(other *writeLink) bool { return other == l }); len(w.links[l.poolKey]) == 0 {
+		delete(w.links, l.poolKey)
+	}
+	attempts := slices.Concat(l.inFlight, l.sorted, l.queue)
+	l.inFlight, l.sorted, l.queue = nil, nil, nil
+	for _, a := range attempts {
+		if a.isAwaited() {
+			a.write.abandonAttempt(l.failure)
+			w.advanceWrite(a.write, readClock())
+		}
+	}
+}
+
+func (w *Writer) maintainLinks() {
+	for {
+		select {
+		case <-w.ctx.Done():
+			return
+		case <-time.After(linkCheckInterval):
+		}
+		w.mutex.Lock()
+		for _, l := range slices.Concat(slices.Collect(maps.Values(w.links))...) {
+			w.checkLink(l, readClock())
+		}
+		w.releaseMutex()
+	}
+}
+
+func (w *Writer) checkLink(l *writeLink, now instant) {
+	switch silence := now - l.progressAt; {
+	case len(l.inFlight) > 0 && silence > w.options.AttemptLifetime+silenceMargin, l.getLoad() == 0 && !l.isReserved && silence > writeLinkIdleTimeout:
+		w.removeLink(l, fmt.Errorf("no reply for %v", silence.Round(time.Millisecond)))
+	case l.node.isDown.Load():
+		// Only the attempts that cost nothing to abandon leave. The node may still answer the others.
+		for _, a := range slices.Concat(l.inFlight, l.sorted, l.queue) {
+			write := a.write
+			if a.isAwaited() && (a.sentAt == 0 || a.ResendRule == ResendOnce) && write.stopCause == nil && write.Reservation == nil &&
+				!w.router.selectNode(write.Slot, nil).isDown.Load() {
+				write.abandonAttempt(l.node.describeFailure(errNodeDown))
+				write.triedNodes = write.triedNodes[:0]
+				w.advanceWrite(write, now)
+			}
+		}
+	}
+}
