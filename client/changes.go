@@ -1,0 +1,143 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/security"
+)
+
+var (
+	// ErrHistoryGone means that no node retains the changes that follow a Cursor.
+	ErrHistoryGone = changestream.ErrHistoryGone
+	// ErrHistoryReplaced means that a Cursor belongs to another cluster, or to a history that a recovery has discarded.
+	ErrHistoryReplaced = changestream.ErrHistoryReplaced
+)
+
+// Cursor is a position in the change stream, as JSON. It is valid at every site, and in other processes.
+type Cursor []byte
+
+// Change is one write of one key.
+type Change struct {
+	Key string
+	// Value is nil if the key was deleted, or has expired.
+	Value []byte
+	// ExpiresAt is zero if the key has no expiry.
+	ExpiresAt time.Time
+	// Time is no later than the first instant at which a client could see the write.
+	Time time.Time
+	// UserName is empty for an expiry, and in a cluster without users.
+	UserName string
+	// Index increases with each write of the key, so it identifies a repeated change.
+	Index uint64
+}
+
+// ChangeConsumer receives the change stream. Its functions are called one at a time, and an error ends the stream.
+type ChangeConsumer struct {
+	// Pattern is a Redis glob pattern for the keys. Empty matches all.
+	Pattern string
+	// HandleChanges gets the changes of each key in order, and those of one transaction together.
+	HandleChanges func([]Change) error
+	// SaveCursor, if not nil, gets the position after the changes so far, about once a second.
+	SaveCursor func(Cursor) error
+}
+
+const cursorSaveInterval = time.Second
+
+// GetCursor returns a position that follows every write that was visible before the call, and precedes every write that
+// starts after it.
+func (c *Client) GetCursor(ctx context.Context) (Cursor, error) {
+	stream, err := c.connectChangeStream(ctx)
+	if err != nil {
+		return nil, err
+	}
+	_ = stream.RequestRetention(ctx) // If too few nodes retain the history, FollowChanges reports ErrHistoryGone.
+	cursor, err := stream.GetCurrentCursor(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(cursor)
+}
+
+// FollowChanges delivers every write after cursor of the keys that the user may read, until ctx ends or an error occurs.
+// It connects to the nodes' admin ports, and continues at other nodes after a failure.
+func (c *Client) FollowChanges(ctx context.Context, cursor Cursor, consumer ChangeConsumer) error {
+	start := new(changestream.Cursor)
+	if err := json.Unmarshal(cursor, start); err != nil {
+		return fmt.Errorf("decode the cursor, expected one from GetCursor or SaveCursor: %w", err)
+	}
+	if slices.ContainsFunc(start.Ranges, func(position changestream.RangeCursor) bool { return position.Index == 0 }) {
+		return errors.New("expected a cursor with an index for every range")
+	}
+	if consumer.HandleChanges == nil {
+		return errors.New("expected a function in ChangeConsumer.HandleChanges")
+	}
+	stream, err := c.connectChangeStream(ctx)
+	if err != nil {
+		return err
+	}
+	var savedAt time.Time
+	return stream.Read(ctx, changestream.ReadOptions{Cursor: start, Match: consumer.Pattern}, changestream.Consumer{
+		AddChanges: func(changes []changestream.Change) error {
+			if converted := convertChanges(changes); len(converted) > 0 {
+				return consumer.HandleChanges(converted)
+			}
+			return nil
+		},
+		Checkpoint: func(position *changestream.Cursor) error {
+			if consumer.SaveCursor == nil || time.Since(savedAt) < cursorSaveInterval {
+				return nil
+			}
+			savedAt = time.Now()
+			encoded, err := json.Marshal(position)
+			if err != nil {
+				return err
+			}
+			return consumer.SaveCursor(encoded)
+		},
+	})
+}
+
+// convertChanges copies changes, without those of the ID keys that clients create.
+func convertChanges(changes []changestream.Change) (converted []Change) {
+	for _, source := range changes {
+		change := Change{Key: string(source.Key), Time: source.Time.ConvertToTime(), UserName: source.User, Index: source.Index}
+		if isIDKey(change.Key) {
+			continue
+		}
+		if source.Exists {
+			change.Value = append([]byte{}, source.Value...)
+		}
+		if source.ExpiresAt != 0 {
+			change.ExpiresAt = source.ExpiresAt.ConvertToTime()
+		}
+		converted = append(converted, change)
+	}
+	return converted
+}
+
+func (c *Client) connectChangeStream(ctx context.Context) (_ *changestream.Client, err error) {
+	options := changestream.Options{
+		Config: c.configuration, Site: c.site, Access: security.ClientAccess{UserName: c.identity.UserName, Password: c.identity.Password},
+	}
+	if c.getTLSConfig != nil {
+		if options.Access.TLSConfig, err = c.getTLSConfig(); err != nil {
+			return nil, err
+		}
+	}
+	if options.Config == nil {
+		if c.router.GetCluster() == nil {
+			c.router.WaitForSurvey(ctx)
+		}
+		if options.Config, options.IgnoresDeployment = (&config.Config{Cluster: c.router.GetCluster()}), true; options.Config.Cluster == nil {
+			return nil, errors.Join(errors.New("no node has reported the cluster's admin addresses; set Options.ConfigPath"), ctx.Err())
+		}
+	}
+	return changestream.Connect(ctx, options)
+}

@@ -1,0 +1,141 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/redis/routing"
+)
+
+var (
+	// ErrRefused means that a command had no effect, and never will.
+	ErrRefused = routing.ErrRefused
+	// ErrUncertain means that a write may have taken effect, or may yet, but at most once, and not after any write of its
+	// keys that starts after this error.
+	ErrUncertain = routing.ErrUncertain
+	// ErrConflict accompanies ErrRefused if a key of [Client.RunWatchedTransaction] was written.
+	ErrConflict = errors.New("a watched key was written")
+	// ErrClosed is the cause of a call that [Client.Close] has ended.
+	ErrClosed = routing.ErrClosed
+)
+
+// ServerError is the text of a node's error reply, starting with its code, such as NOPERM or OOM.
+type ServerError = protocol.Error
+
+const defaultUserName = "app"
+
+// Options say which cluster to use. Set ConfigPath or Addresses.
+type Options struct {
+	// ConfigPath is the path of cluster.toml. Its credentials directory supplies the defaults of TLSConfig and Password.
+	ConfigPath string
+	// Addresses are the client ports of a few nodes, as HOST:PORT. The client learns the others from them.
+	Addresses []string
+	// Site is the home site. The default is the nearest one.
+	Site string
+	// TLSConfig is nil for a cluster without TLS. Otherwise its RootCAs have the cluster's ca.crt.
+	TLSConfig *tls.Config
+	// UserName is "app" by default, in a cluster with users.
+	UserName, Password string
+	// ResendsAllWrites puts even a plain SET or MSET under ONCE, so that the failure of a node does not end it with
+	// ErrUncertain. It is off because every node then applies three records for each such write, in place of one
+	// (journal/go-client.md). Turn it on in a program that writes little and does not repeat failed writes.
+	ResendsAllWrites bool
+}
+
+// Client is a connection to a cluster. It is safe for concurrent use.
+type Client struct {
+	site          string
+	configuration *config.Config // Nil without Options.ConfigPath.
+	identity      routing.Identity
+	getTLSConfig  func() (*tls.Config, error) // Nil without TLS.
+	router        *routing.Router
+	reader        *routing.Reader
+	writer        *routing.Writer
+	// wrapsAllWrites is also set once a node has said that the user must use ONCE.
+	wrapsAllWrites atomic.Bool
+	readCalls      sync.Pool // Of *readCall.
+	specsByName    sync.Map  // Of commandSpec.
+}
+
+// Connect returns a Client once a node has accepted its user. ctx limits only the call. The caller must close the Client.
+func Connect(ctx context.Context, options Options) (*Client, error) {
+	if (options.ConfigPath == "") == (len(options.Addresses) == 0) {
+		return nil, errors.New("expected exactly one of Options.ConfigPath and Options.Addresses")
+	}
+	c := &Client{site: options.Site}
+	c.wrapsAllWrites.Store(options.ResendsAllWrites)
+	c.readCalls.New = func() any { return newReadCall() }
+	routerOptions := routing.Options{Addresses: slices.Clone(options.Addresses), Site: options.Site}
+	var credentialsDirectory string
+	var err error
+	if options.ConfigPath != "" {
+		if c.configuration, err = config.LoadKnownKeys(options.ConfigPath); err != nil {
+			return nil, err
+		}
+		routerOptions.Cluster, credentialsDirectory = c.configuration.Cluster, c.configuration.CredentialsDirectory
+	}
+	if err := c.loadCredentials(options, credentialsDirectory); err != nil {
+		return nil, err
+	}
+	routerOptions.GetTLSConfig, routerOptions.GetProbeIdentity = c.getTLSConfig, func() routing.Identity { return c.identity }
+	if c.router, err = routing.Connect(ctx, routerOptions); err != nil {
+		return nil, err
+	}
+	if c.reader, err = routing.NewReader(c.router); err != nil {
+		c.router.Close()
+		return nil, err
+	}
+	c.reader.OpenConnections(c.identity)
+	c.writer = routing.NewWriter(c.router, routing.WriterOptions{})
+	return c, nil
+}
+
+// loadCredentials takes from directory, unless it is empty, what options lack.
+func (c *Client) loadCredentials(options Options, directory string) error {
+	if options.TLSConfig != nil {
+		c.getTLSConfig = func() (*tls.Config, error) { return options.TLSConfig, nil }
+	} else if directory != "" { // Each connection reads the files again, so a new CA needs no restart.
+		c.getTLSConfig = func() (*tls.Config, error) { return security.LoadClientTLSConfig(directory) }
+	} else if options.UserName != "" || options.Password != "" {
+		return errors.New("a user or password is set without TLS, expected Options.TLSConfig: only a cluster with TLS has users")
+	} else {
+		return nil
+	}
+	c.identity = routing.Identity{UserName: cmp.Or(options.UserName, defaultUserName), Password: options.Password}
+	if options.Password != "" || directory == "" {
+		return nil
+	}
+	access, err := security.LoadClientAccess(directory, c.identity.UserName)
+	c.identity.Password = access.Password
+	return err
+}
+
+// Close ends the calls in progress as if their contexts were canceled, and closes the connections.
+func (c *Client) Close() {
+	c.reader.Close()
+	c.writer.Close()
+	c.router.Close()
+}
+
+// Statistics count from the creation of a Client.
+type Statistics struct {
+	ReadCount int64
+	// HedgeCount is the number of times that an unanswered read was also sent to another node.
+	HedgeCount int64
+	// FallbackCount is the number of reads that another site than the home site has answered.
+	FallbackCount int64
+}
+
+// GetStatistics returns the current counts.
+func (c *Client) GetStatistics() Statistics { return Statistics(c.reader.GetStatistics()) }
+
+func newRefusal(cause error) error { return fmt.Errorf("%w: %w", ErrRefused, cause) }

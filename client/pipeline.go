@@ -1,0 +1,107 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+)
+
+const (
+	// These keep a batch, with its ID keys, within the limits of a transaction.
+	maxBatchKeyCount = 256
+	maxBatchSize     = 512 << 10
+	// maxConcurrentGroupCount carries 16,000 writes a second at a latency of 500 ms.
+	maxConcurrentGroupCount = 8192
+)
+
+// RunPipeline runs commands on any keys, and returns one Result for each. The commands of one slot run in order, and are
+// sent together, so one that a node refuses can make it refuse the others too. Different slots run concurrently.
+//
+// The error is that of the first failed command, and wraps neither ErrRefused nor ErrUncertain: each Result has its own.
+func (c *Client) RunPipeline(ctx context.Context, commands ...Command) ([]Result, error) {
+	p := &pipeline{client: c, commands: slices.Clone(commands), results: make([]Result, len(commands)), indexesBySlot: make(map[topology.Slot][]int)}
+	for index := range commands {
+		if p.commands[index], p.results[index].Err = c.resolveCommand(ctx, commands[index]); p.results[index].Err != nil {
+			continue
+		}
+		if command := p.commands[index]; isOneSlot(command.keys) {
+			p.indexesBySlot[command.getSlot()] = append(p.indexesBySlot[command.getSlot()], index)
+		} else { // It must keep its order with the commands of every slot.
+			p.runQueuedSlots(ctx)
+			p.runInOrder(ctx, []int{index})
+		}
+	}
+	p.runQueuedSlots(ctx)
+	return p.results, summarizeFailures(p.results)
+}
+
+type pipeline struct {
+	client        *Client
+	commands      []Command
+	results       []Result
+	indexesBySlot map[topology.Slot][]int // Of the queued commands.
+}
+
+// runQueuedSlots combines the slots without a write that have the same holders.
+func (p *pipeline) runQueuedSlots(ctx context.Context) {
+	var groups errgroup.Group
+	groups.SetLimit(maxConcurrentGroupCount)
+	readIndexesByInterval := make(map[topology.Slot][]int)
+	for slot, indexes := range p.indexesBySlot {
+		if slices.ContainsFunc(indexes, func(index int) bool { return p.commands[index].isWrite() }) {
+			groups.Go(func() error { p.runInOrder(ctx, indexes); return nil })
+		} else {
+			firstSlot := p.client.router.GetFirstSlot(slot)
+			readIndexesByInterval[firstSlot] = append(readIndexesByInterval[firstSlot], indexes...)
+		}
+	}
+	for _, indexes := range readIndexesByInterval {
+		groups.Go(func() error { p.runInOrder(ctx, indexes); return nil })
+	}
+	_ = groups.Wait() // The results have the errors.
+	clear(p.indexesBySlot)
+}
+
+func (p *pipeline) runInOrder(ctx context.Context, indexes []int) {
+	for len(indexes) > 0 {
+		batch := p.selectBatch(indexes)
+		results, err := p.client.runBatch(ctx, batch)
+		if err != nil {
+			results = slices.Repeat([]Result{{Err: err}}, len(batch))
+		}
+		for offset, result := range results {
+			p.results[indexes[offset]] = result
+		}
+		indexes = indexes[len(batch):]
+	}
+}
+
+// selectBatch returns the commands of a prefix of indexes that is not empty.
+func (p *pipeline) selectBatch(indexes []int) (batch []Command) {
+	keyCount, size := 0, 0
+	for _, index := range indexes {
+		command := p.commands[index]
+		if keyCount, size = keyCount+len(command.keys), size+command.getSize(); len(batch) > 0 && (keyCount > maxBatchKeyCount || size > maxBatchSize) {
+			break
+		}
+		batch = append(batch, command)
+	}
+	return batch
+}
+
+// runBatch sends several commands with a write as a transaction. They then have one outcome, so that a repeated attempt
+// cannot change their order.
+func (c *Client) runBatch(ctx context.Context, commands []Command) ([]Result, error) {
+	switch {
+	case !slices.ContainsFunc(commands, Command.isWrite):
+		return c.runReads(ctx, commands[0].getSlot(), commands)
+	case len(commands) > 1:
+		return c.runWriteTransaction(ctx, commands, nil)
+	default:
+		result, err := c.runWrite(ctx, commands, false, nil)
+		return []Result{result}, err
+	}
+}

@@ -1,0 +1,111 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/redis/routing"
+)
+
+const (
+	// A read of more than maxFastKeyCount keys would always be late by the latency of ordinary reads.
+	maxFastKeyCount = 16
+	// maxRetainedSize bounds the bytes of the commands and replies of a readCall that is reused.
+	maxRetainedSize = 64 << 10
+)
+
+// readCall is the reusable memory of one read.
+type readCall struct {
+	routing.Read
+	done    chan error
+	replies []byte
+	decoded protocol.Reply
+}
+
+func newReadCall() *readCall {
+	call := &readCall{done: make(chan error, 1)}
+	call.HandleResult = func(replies []byte, err error) {
+		call.replies = replies
+		call.done <- err
+	}
+	return call
+}
+
+// acquireReadCall returns a call to whose Commands the caller appends. releaseReadCall must follow.
+func (c *Client) acquireReadCall(slot topology.Slot, commandCount int, isSlow bool) *readCall {
+	call := c.readCalls.Get().(*readCall)
+	call.Identity, call.Slot, call.Commands, call.CommandCount, call.IsSlow = c.identity, slot, call.Commands[:0], commandCount, isSlow
+	return call
+}
+
+func (c *Client) releaseReadCall(call *readCall) {
+	if cap(call.Commands)+len(call.replies) <= maxRetainedSize {
+		c.readCalls.Put(call)
+	}
+}
+
+func (c *Client) runReadCall(ctx context.Context, call *readCall) error {
+	if err := ctx.Err(); err != nil {
+		return newRefusal(err)
+	}
+	var hasDeadline bool
+	if call.Deadline, hasDeadline = ctx.Deadline(); !hasDeadline {
+		call.Deadline = time.Now().Add(protocol.AnswerTimeout)
+	}
+	c.reader.StartRead(&call.Read)
+	select {
+	case err := <-call.done:
+		return err
+	case <-ctx.Done():
+		c.reader.CancelRead(&call.Read, ctx.Err())
+		return <-call.done
+	}
+}
+
+// decodeNextReply moves the first of call.replies to call.decoded.
+func (call *readCall) decodeNextReply() (err error) {
+	if call.replies, err = call.decoded.DecodeFirst(call.replies); err != nil {
+		return newRefusal(err)
+	}
+	return nil
+}
+
+// runReads sends resolved commands to the nodes of slot, and returns one result for each.
+func (c *Client) runReads(ctx context.Context, slot topology.Slot, commands []Command) ([]Result, error) {
+	keyCount := 0
+	for _, command := range commands {
+		keyCount += len(command.keys)
+	}
+	call := c.acquireReadCall(slot, len(commands), keyCount > maxFastKeyCount || commands[0].kind == kindSlowRead)
+	defer c.releaseReadCall(call)
+	for _, command := range commands {
+		call.Commands = protocol.AppendCommand(call.Commands, command.arguments...)
+	}
+	if err := c.runReadCall(ctx, call); err != nil {
+		return nil, err
+	}
+	results := make([]Result, len(commands))
+	for index := range results {
+		if err := call.decodeNextReply(); err != nil {
+			return nil, err
+		}
+		results[index] = convertReply(&call.decoded)
+	}
+	return results, nil
+}
+
+func (c *Client) runReadTransaction(ctx context.Context, commands []Command) ([]Result, error) {
+	results, err := c.runReads(ctx, commands[0].getSlot(), slices.Concat([]Command{NewCommand("MULTI")}, commands, []Command{NewCommand("EXEC")}))
+	if err != nil {
+		return nil, err
+	}
+	for _, result := range results {
+		if result.Err != nil {
+			return nil, result.Err
+		}
+	}
+	return results[len(results)-1].Elements, nil
+}
