@@ -10,26 +10,13 @@ import (
 	"fmt"
 	"log"
 	"strconv"
-	"strings"
 	"time"
 
-	"github.com/redis/go-redis/v9"
+	"github.com/leasekv/leasekv/client"
 )
 
-// site has separate connection pools, so that a read never waits for a connection that a write occupies.
-type site struct{ reader, writer *redis.ClusterClient }
-
-// connectToSite needs one address because each site of "leasekv dev" has one node. For a larger site, put the cluster
-// client ports of at least two nodes into Addrs.
-func connectToSite(address string) site {
-	connect := func(timeout time.Duration, retryCount int) *redis.ClusterClient {
-		return redis.NewClusterClient(&redis.ClusterOptions{
-			Addrs: []string{address}, ReadTimeout: timeout, MaxRedirects: retryCount, ClusterStateReloadInterval: time.Second,
-		})
-	}
-	// The server answers within 4 s. A resent write could be applied twice, so only debitCard resends.
-	return site{reader: connect(time.Second, 3), writer: connect(5*time.Second, -1)}
-}
+// site is the client of the applications at one site.
+type site struct{ *client.Client }
 
 // formatKey puts the card in a hash tag, so that one command reads its keys atomically.
 func formatKey(card, field string) string { return "{card:" + card + "}:" + field }
@@ -41,35 +28,26 @@ type purchase struct {
 	time            time.Time
 }
 
-const (
-	day             = 24 * time.Hour
-	maxAttemptCount = 5
-	retryDelay      = 500 * time.Millisecond
-)
+const day = 24 * time.Hour
 
-// debitCard adds the amount to the total of the purchase's UTC day, if that stays within limit. ONCE makes every
-// repeat within a day return the first result, so an attempt with an unknown outcome is simply sent again.
+// debitCard adds the amount to the total of the purchase's UTC day, if that stays within limit. The ID makes every
+// repeat within a day return the first result, so after any error the terminal can send the purchase again.
 func (s site) debitCard(ctx context.Context, p purchase, limit int64) (total, debited int64, err error) {
 	// Each day has its own total, so the limit resets at midnight. An old total expires once nothing can repeat.
 	totalKey, expiresAt := formatKey(p.card, "spent:"+p.time.UTC().Format(time.DateOnly)), p.time.Add(2*day).Unix()
-	for attemptCount := 1; ; attemptCount++ {
-		result, err := s.writer.Do(ctx, "ONCE", formatKey(p.card, "purchase:"+p.id), int(day.Seconds()),
-			"INCREX", totalKey, "BYINT", p.amount, "UBOUND", limit, "EXAT", expiresAt, "ENX").Int64Slice()
-		if err == nil {
-			return result[0], result[1], nil
-		}
-		if attemptCount == maxAttemptCount || strings.HasPrefix(err.Error(), "ERR ") {
-			return 0, 0, fmt.Errorf("debit of purchase %s, which may have been applied: %w", p.id, err)
-		}
-		time.Sleep(retryDelay)
+	debit := client.NewCommand("INCREX", totalKey, "BYINT", fmt.Sprint(p.amount), "UBOUND", fmt.Sprint(limit), "EXAT", fmt.Sprint(expiresAt), "ENX")
+	result, err := s.RunCommand(ctx, debit.WithID(formatKey(p.card, "purchase:"+p.id), day))
+	if err != nil {
+		return 0, 0, fmt.Errorf("debit of purchase %s: %w", p.id, err)
 	}
+	return result.Elements[0].Integer, result.Elements[1].Integer, nil
 }
 
 // authorizePurchase returns the decision. Calling it again for the same purchase never debits twice, and
 // fails if the limit has changed meanwhile.
 func (s site) authorizePurchase(ctx context.Context, p purchase) (string, error) {
 	// The check is one local, linearizable read.
-	values, err := s.reader.MGet(ctx, formatKey(p.card, "freeze"), formatKey(p.card, "revoked:"+p.token), formatKey(p.card, "limit")).Result()
+	values, err := s.GetMany(ctx, formatKey(p.card, "freeze"), formatKey(p.card, "revoked:"+p.token), formatKey(p.card, "limit"))
 	switch {
 	case err != nil:
 		return "", err
@@ -78,7 +56,7 @@ func (s site) authorizePurchase(ctx context.Context, p purchase) (string, error)
 	case values[1] != nil:
 		return "declined: the token is revoked", nil
 	}
-	limit, err := strconv.ParseInt(fmt.Sprint(values[2]), 10, 64)
+	limit, err := strconv.ParseInt(string(values[2]), 10, 64)
 	if err != nil {
 		return "", fmt.Errorf("limit of card %s: %w", p.card, err)
 	}
@@ -103,7 +81,7 @@ func runExample(ctx context.Context, shop, issuer site) error {
 		}
 		return err
 	}
-	if err := issuer.writer.Set(ctx, formatKey(card, "limit"), 100, 0).Err(); err != nil {
+	if err := issuer.Set(ctx, formatKey(card, "limit"), []byte("100"), 0); err != nil {
 		return err
 	}
 	if err := sendPurchase("first", 70); err != nil {
@@ -119,17 +97,29 @@ func runExample(ctx context.Context, shop, issuer site) error {
 		return err
 	}
 	// Once this returns, every read at every site sees the freeze.
-	if err := issuer.writer.Set(ctx, formatKey(card, "freeze"), "stolen", 0).Err(); err != nil {
+	if err := issuer.Set(ctx, formatKey(card, "freeze"), []byte("stolen"), 0); err != nil {
 		return err
 	}
 	return sendPurchase("third", 10)
+}
+
+// connectToSite needs one address, from which the client learns the others. A real application sets Options.ConfigPath.
+func connectToSite(address string) site {
+	connected, err := client.Connect(context.Background(), client.Options{Addresses: []string{address}})
+	if err != nil {
+		log.Fatal(err)
+	}
+	return site{connected}
 }
 
 func main() {
 	shopAddress := flag.String("shop", "127.0.0.1:7003", "client address of a node at the site that authorizes purchases")
 	issuerAddress := flag.String("issuer", "127.0.0.1:7007", "client address of a node at the site that freezes the card")
 	flag.Parse()
-	if err := runExample(context.Background(), connectToSite(*shopAddress), connectToSite(*issuerAddress)); err != nil {
+	shop, issuer := connectToSite(*shopAddress), connectToSite(*issuerAddress)
+	defer shop.Close()
+	defer issuer.Close()
+	if err := runExample(context.Background(), shop, issuer); err != nil {
 		log.Fatal(err)
 	}
 }
