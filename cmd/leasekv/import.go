@@ -71,7 +71,7 @@ func (c *importCommand) Run(ctx context.Context, output io.Writer) error {
 			err = fmt.Errorf("%w, such as %v", err, report.Rejections[0])
 		}
 	}
-	return errors.Join(err, writer.CheckAbandonedWrites(), c.printResult(output, report))
+	return errors.Join(err, c.printResult(output, report))
 }
 
 // openHistory gives job its start cursor and checkpoint. An import needs neither the admin ports nor cluster version 7,

@@ -2,11 +2,12 @@
 package bulk
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/redis/routing"
 )
 
 const (
@@ -26,10 +28,11 @@ const (
 	maxUnsentSize = 16 << 20
 	// operationOverhead estimates the memory of an operation beyond its key and value.
 	operationOverhead = 512
-	// linksPerNode multiplies the limit of 16,384 unanswered commands of a connection.
-	linksPerNode        = 2
-	retryDelay          = 100 * time.Millisecond
-	defaultStallTimeout = time.Minute
+	// Without a named site, the writes go to the nearest maxSiteCount sites. The first wait maxSurveyWait for all to answer.
+	maxSiteCount          = 8
+	maxSurveyWait         = time.Second
+	progressCheckInterval = 100 * time.Millisecond
+	defaultStallTimeout   = time.Minute
 )
 
 // Operation is a write of one key that is safe to repeat. Its methods are called one at a time, concurrently with those of
@@ -49,72 +52,77 @@ type Submitter interface {
 	Close()
 }
 
+// pendingWrite is the routing.Operation of an Operation.
 type pendingWrite struct {
-	operation  Operation
-	keyHash    uint64
-	slot       topology.Slot
-	size       int
-	mayHaveRun bool
-	successor  *pendingWrite // The next write with the same keyHash.
-	// These describe the last attempt. followsDeadline is set while the CLIENT DEADLINE ahead of it is unanswered.
-	sentAt                       time.Time
-	hasDeadline, followsDeadline bool
-	// abandonedUntil is the deadline of the last attempt that got no reply.
-	abandonedUntil time.Time
+	routing.Write
+	writer    *Writer
+	operation Operation
+	keyHash   uint64
+	size      int
+	isSent    bool
+	// successor is the next write with the same keyHash. The mutex of the Writer guards it.
+	successor *pendingWrite
 }
 
 // Writer runs operations concurrently, and those of one key in the order of submission. It repeats them after refusals and
 // failures, at another node or site if necessary. It is safe for concurrent use.
 type Writer struct {
-	ctx        context.Context
-	cancel     context.CancelCauseFunc
-	goroutines sync.WaitGroup
-	options    changestream.Options
-	// limiter paces the operations, and attemptLimiter their attempts, which accumulate during an outage.
-	limiter, attemptLimiter *rate.Limiter
-	routeRefresh            chan struct{}
-	writeLifetime           time.Duration
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	stopped  chan struct{}
+	identity routing.Identity
+	sender   *routing.Writer
+	limiter  *rate.Limiter
 
+	// sender takes mutex while it holds its own, so it is never called with mutex.
 	mutex                   sync.Mutex
 	changed                 sync.Cond
-	routes                  []*routeTable
-	links                   map[linkID]*link
 	lastWrites              map[uint64]*pendingWrite // By keyHash.
-	retries                 []*pendingWrite
 	pendingSize, unsentSize int
-	finishedCount           int64
-	lastFailure             error
-	failureTimes            map[string]time.Time // By address.
-	// unexpiredWrites have finished, but an abandoned attempt could still overwrite a later write of their key.
-	unexpiredWrites []*pendingWrite
-	abandonedUntil  time.Time // The latest of any write.
-	// unboundedAddress is a node that may have an abandoned write without a deadline, or empty.
-	unboundedAddress string
+	// unexpiredCount writes are answered, but an abandoned attempt could still overwrite a later write of their key.
+	unexpiredCount int
+	progressTime   time.Time
 }
 
 // Connect returns a Writer that stops when ctx ends, or when no operation has finished for options.UnavailableTimeout.
 // maxRate limits the operations per second, unless it is zero. The caller must close the Writer.
 func Connect(ctx context.Context, options changestream.Options, maxRate uint) (*Writer, error) {
-	options.UnavailableTimeout = cmp.Or(options.UnavailableTimeout, defaultStallTimeout)
-	if options.Site != "" && options.Config.Cluster.FindSite(options.Site) == nil {
-		return nil, fmt.Errorf("site %q is not in the configuration", options.Site)
+	return connectWriter(ctx, options, maxRate, routing.BulkAttemptLifetime)
+}
+
+func connectWriter(ctx context.Context, options changestream.Options, maxRate uint, attemptLifetime time.Duration) (*Writer, error) {
+	identity := routing.Identity{UserName: options.Access.UserName, Password: options.Access.Password, IsLowPriority: true}
+	routerOptions := routing.Options{
+		Cluster: options.Config.Cluster, Site: options.Site, SiteCount: maxSiteCount, GetProbeIdentity: func() routing.Identity { return identity },
 	}
-	routes, err := findRoutes(ctx, options)
+	if options.Access.TLSConfig != nil {
+		routerOptions.GetTLSConfig = func() (*tls.Config, error) { return options.Access.TLSConfig, nil }
+	}
+	router, err := routing.Connect(ctx, routerOptions)
 	if err != nil {
 		return nil, err
+	}
+	if options.Site == "" {
+		surveyContext, cancel := context.WithTimeout(ctx, maxSurveyWait)
+		defer cancel()
+		router.WaitForSurvey(surveyContext)
 	}
 	newLimiter := func(burstsPerSecond uint) *rate.Limiter {
 		return rate.NewLimiter(cmp.Or(rate.Limit(maxRate), rate.Inf), int(1+maxRate/burstsPerSecond))
 	}
 	w := &Writer{
-		options: options, limiter: newLimiter(100), attemptLimiter: newLimiter(20), routeRefresh: make(chan struct{}, 1), routes: routes,
-		links: make(map[linkID]*link), lastWrites: make(map[uint64]*pendingWrite), lastFailure: errors.New("no reply"), writeLifetime: writeLifetime,
-		failureTimes: make(map[string]time.Time),
+		stopped: make(chan struct{}), identity: identity, limiter: newLimiter(100), lastWrites: make(map[uint64]*pendingWrite),
+		// Attempts accumulate during an outage, so they need a limiter of their own.
+		sender: routing.NewWriter(router, routing.WriterOptions{AttemptLifetime: attemptLifetime, UsesAllSites: options.Site == "", AttemptLimiter: newLimiter(20)}),
 	}
 	w.changed.L = &w.mutex
 	w.ctx, w.cancel = context.WithCancelCause(ctx)
-	w.goroutines.Go(w.resubmitWrites)
-	w.goroutines.Go(w.maintainRoutes)
+	go func() {
+		w.monitorProgress(cmp.Or(options.UnavailableTimeout, defaultStallTimeout))
+		w.sender.Close()
+		router.Close()
+		close(w.stopped)
+	}()
 	return w, nil
 }
 
@@ -123,24 +131,31 @@ func (w *Writer) Submit(record changestream.Record, operation Operation) error {
 	if err := w.limiter.Wait(w.ctx); err != nil {
 		return cmp.Or(context.Cause(w.ctx), err)
 	}
-	write := &pendingWrite{
-		operation: operation, keyHash: xxh3.Hash(record.Key), slot: topology.HashSlot(record.Key),
-		size: len(record.Key) + len(record.Value) + operationOverhead,
+	write := &pendingWrite{writer: w, operation: operation, keyHash: xxh3.Hash(record.Key), size: len(record.Key) + len(record.Value) + operationOverhead}
+	write.Write = routing.Write{Identity: w.identity, Slot: topology.HashSlot(record.Key), Operation: write}
+	isFirstOfKey, err := w.admitWrite(write)
+	if isFirstOfKey {
+		w.sender.StartWrite(&write.Write)
 	}
+	return err
+}
+
+func (w *Writer) admitWrite(write *pendingWrite) (isFirstOfKey bool, _ error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if err := w.waitUntil(func() bool { return w.pendingSize < maxPendingSize && w.unsentSize < maxUnsentSize }); err != nil {
-		return err
+		return false, err
+	}
+	if w.pendingSize == 0 {
+		w.progressTime = time.Now()
 	}
 	w.pendingSize += write.size
 	w.unsentSize += write.size
-	if previous := w.lastWrites[write.keyHash]; previous != nil {
+	previous := w.lastWrites[write.keyHash]
+	if w.lastWrites[write.keyHash] = write; previous != nil {
 		previous.successor = write
-	} else {
-		w.dispatchWrite(write)
 	}
-	w.lastWrites[write.keyHash] = write
-	return nil
+	return previous == nil, nil
 }
 
 // Flush waits until every operation has finished, and the deadline of every abandoned attempt has passed.
@@ -150,23 +165,11 @@ func (w *Writer) Flush() error {
 	return w.waitUntil(func() bool { return w.pendingSize == 0 })
 }
 
-// CheckAbandonedWrites returns an error if an attempt without a deadline was abandoned, which Flush cannot wait out.
-func (w *Writer) CheckAbandonedWrites() error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.unboundedAddress == "" {
-		return nil
-	}
-	return fmt.Errorf("node %s may still execute repeated writes, which have no deadline before cluster version 8: "+
-		"restart that node and any that is paused or cut off, before the keys are written again", w.unboundedAddress)
-}
-
-// Close abandons the unfinished operations, and waits until each attempt with a deadline is answered or past it.
+// Close abandons the unfinished operations, and waits until each attempt is answered or past its deadline.
 // No method of an operation is called after it returns.
 func (w *Writer) Close() {
 	w.cancel(nil)
-	w.goroutines.Wait()
-	time.Sleep(time.Until(w.abandonedUntil))
+	<-w.stopped
 }
 
 // waitUntil requires the mutex.
@@ -180,87 +183,75 @@ func (w *Writer) waitUntil(isReady func() bool) error {
 	return context.Cause(w.ctx)
 }
 
-// dispatchWrite requires the mutex.
-func (w *Writer) dispatchWrite(write *pendingWrite) {
-	id := w.selectLink(write.slot)
-	target := w.links[id]
-	if target == nil {
-		target = &link{writer: w, id: id, wakeup: make(chan struct{}, 1)}
-		w.links[id] = target
-		w.goroutines.Go(target.serveQueue)
-	}
-	target.queue = append(target.queue, write)
-	sendSignal(target.wakeup)
-}
-
-// finishWrite requires the mutex.
-func (w *Writer) finishWrite(write *pendingWrite) {
-	if w.finishedCount++; write.abandonedUntil.IsZero() {
-		w.releaseKey(write)
-	} else {
-		w.unexpiredWrites = append(w.unexpiredWrites, write)
-	}
-}
-
-// releaseExpiredWrites requires the mutex.
-func (w *Writer) releaseExpiredWrites(now time.Time) {
-	w.unexpiredWrites = slices.DeleteFunc(w.unexpiredWrites, func(write *pendingWrite) bool {
-		isExpired := now.After(write.abandonedUntil)
-		if isExpired {
-			w.releaseKey(write)
+// monitorProgress stops the Writer after a stall. It returns, and wakes the waiting callers, once the Writer has stopped.
+func (w *Writer) monitorProgress(stallTimeout time.Duration) {
+	for isRunning := true; isRunning; {
+		select {
+		case <-w.ctx.Done():
+			isRunning = false
+		case <-time.After(progressCheckInterval):
 		}
-		return isExpired
-	})
+		w.mutex.Lock()
+		isStalled := w.pendingSize > 0 && w.unexpiredCount == 0 && time.Since(w.progressTime) > stallTimeout
+		w.changed.Broadcast()
+		w.mutex.Unlock()
+		if isStalled {
+			w.cancel(fmt.Errorf("the cluster has accepted no write for %v: %w", stallTimeout, cmp.Or(w.sender.FindFailure(), errors.New("no reply"))))
+		}
+	}
 }
 
-// releaseKey requires the mutex.
-func (w *Writer) releaseKey(write *pendingWrite) {
-	if write.successor != nil {
-		w.dispatchWrite(write.successor)
-	} else {
+func (p *pendingWrite) AppendAttempt(buffer []byte, mayHaveRun bool) ([]byte, routing.Encoding) {
+	if w := p.writer; !p.isSent {
+		w.mutex.Lock()
+		if w.unsentSize >= maxUnsentSize {
+			w.changed.Broadcast()
+		}
+		p.isSent, w.unsentSize = true, w.unsentSize-p.size
+		w.mutex.Unlock()
+	}
+	return p.operation.AppendCommand(buffer, mayHaveRun), routing.Encoding{CommandCount: 1, ResendRule: routing.ResendIdempotent}
+}
+
+func (p *pendingWrite) HandleReply(encoded []byte, mayHaveRun bool) (isAccepted bool) {
+	w := p.writer
+	var reply protocol.Reply
+	if err := reply.Decode(encoded); err != nil {
+		w.cancel(err)
+	} else if reply.HasErrorCode("OOM", "NOAUTH") || isUserRefusal(encoded) {
+		w.cancel(fmt.Errorf("the cluster refuses the writes: %s", reply.Data))
+	} else if !p.operation.HandleReply(&reply, mayHaveRun) {
+		return false
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.unexpiredCount++
+	return true
+}
+
+// isUserRefusal reports whether reply is a NOPERM that every key would get.
+func isUserRefusal(reply []byte) bool {
+	return bytes.HasPrefix(reply, []byte("-NOPERM User ")) || bytes.HasPrefix(reply, []byte("-NOPERM the write was not executed"))
+}
+
+func (p *pendingWrite) Finish(err error) {
+	if err != nil {
+		p.writer.cancel(err)
+	} else if successor := p.writer.releaseKey(p); successor != nil {
+		p.writer.sender.StartWrite(&successor.Write)
+	}
+}
+
+// releaseKey returns the next write of the key, or nil.
+func (w *Writer) releaseKey(write *pendingWrite) *pendingWrite {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if write.successor == nil {
 		delete(w.lastWrites, write.keyHash)
 	}
 	if w.pendingSize >= maxPendingSize || w.pendingSize == write.size {
 		w.changed.Broadcast()
 	}
-	w.pendingSize -= write.size
-}
-
-// scheduleRetry takes a write that was in flight. It requires the mutex.
-func (w *Writer) scheduleRetry(write *pendingWrite, mayHaveRun bool) {
-	write.mayHaveRun = write.mayHaveRun || mayHaveRun
-	w.unsentSize += write.size
-	w.retries = append(w.retries, write)
-}
-
-// resubmitWrites also detects a stall, and wakes the waiting callers when the Writer stops.
-func (w *Writer) resubmitWrites() {
-	progressTime, finishedCount := time.Now(), int64(0)
-	for isRunning := true; isRunning; {
-		select {
-		case <-w.ctx.Done():
-			isRunning = false
-		case <-time.After(retryDelay):
-		}
-		w.mutex.Lock()
-		if w.pendingSize == 0 || len(w.unexpiredWrites) > 0 || w.finishedCount != finishedCount {
-			progressTime, finishedCount = time.Now(), w.finishedCount
-		} else if time.Since(progressTime) > w.options.UnavailableTimeout {
-			w.cancel(fmt.Errorf("the cluster has accepted no write for %v: %w", w.options.UnavailableTimeout, w.lastFailure))
-		}
-		w.releaseExpiredWrites(time.Now())
-		for _, write := range w.retries {
-			w.dispatchWrite(write)
-		}
-		w.retries = nil
-		w.changed.Broadcast()
-		w.mutex.Unlock()
-	}
-}
-
-func sendSignal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
+	w.pendingSize, w.unexpiredCount, w.progressTime = w.pendingSize-write.size, w.unexpiredCount-1, time.Now()
+	return write.successor
 }

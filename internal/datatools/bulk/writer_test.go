@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -18,14 +17,13 @@ import (
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/cluster/security"
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
-	"github.com/leasekv/leasekv/internal/redis/slotmap"
+	"github.com/leasekv/leasekv/internal/redis/routing/routingtest"
 )
 
 const (
-	closeConnection = "close"
-	omitReply       = ""
+	closeConnection = routingtest.CloseConnection
+	omitReply       = routingtest.OmitReply
 	// A fake node replaces deadlinePlaceholder in a value by the deadline, in milliseconds since fakeClockOrigin.
 	deadlinePlaceholder = "<deadline>"
 )
@@ -35,64 +33,18 @@ var fakeClockOrigin = time.Now().Add(-time.Hour)
 // writeHandler returns the encoded reply to a SET, closeConnection or omitReply. Its calls do not overlap.
 type writeHandler func(site, key, value string) string
 
-// startFakeSites starts the sites a and b, with one node each. That of b has a release without CLIENT DEADLINE.
+// startFakeSites starts the sites a and b, with one node each.
 func startFakeSites(t *testing.T, handleWrite writeHandler) (changestream.Options, map[string]net.Listener) {
 	var mutex sync.Mutex
-	var sites []topology.Site
-	var nodes []topology.Node
-	listeners := make(map[string]net.Listener)
-	for index, site := range []string{"a", "b"} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = listener.Close() })
-		listeners[site], sites = listener, append(sites, topology.Site{Name: site, Region: site, IsVoter: index == 0})
-		nodes = append(nodes, topology.Node{ID: topology.NodeID(index + 1), Name: site + "-0", Site: site, ClientAddress: listener.Addr().String(),
-			PeerAddress: fmt.Sprint("127.0.0.1:", 1+index), AdminAddress: fmt.Sprint("127.0.0.1:", 3+index)})
-		go func() {
-			for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-				go serveFakeConnection(connection, site, func(site, key, value string) string {
-					mutex.Lock()
-					defer mutex.Unlock()
-					return handleWrite(site, key, value)
-				})
-			}
-		}()
-	}
-	cluster, err := topology.NewCluster(4, 1, sites, nodes)
-	require.NoError(t, err)
-	return changestream.Options{Config: &config.Config{Cluster: cluster}, Site: "a"}, listeners
-}
-
-func serveFakeConnection(connection net.Conn, site string, handleWrite writeHandler) {
-	defer connection.Close()
-	reader, isLowPriority := protocol.Reader{Source: connection}, false
-	deadline, isSilent := int64(0), false
-	for request := new(protocol.Reply); reader.ReadReply(request) == nil; {
-		reply := "-ERR unexpected command\r\n"
-		switch name := string(request.Elements[0].Data); {
-		case name == "AUTH":
-			reply = "-WRONGPASS invalid username-password pair\r\n"
-		case name == "CLUSTER":
-			routes, _ := json.Marshal(slotmap.Routes{Site: site, CanServe: true, Intervals: []slotmap.RouteInterval{{Addresses: []string{connection.LocalAddr().String()}}}})
-			reply = string(protocol.AppendBulk(nil, routes))
-		case name == "CLIENT" && string(request.Elements[1].Data) == "DEADLINE":
-			if site == "a" {
-				deadline, _ = strconv.ParseInt(string(request.Elements[2].Data), 10, 64)
-				reply = fmt.Sprintf("*2\r\n:%d\r\n:1\r\n", time.Since(fakeClockOrigin).Milliseconds())
-			}
-		case name == "CLIENT":
-			reply, isLowPriority = "+OK\r\n", string(request.Elements[2].Data) == "LOW"
-		case isLowPriority:
-			value := strings.ReplaceAll(string(request.Elements[2].Data), deadlinePlaceholder, fmt.Sprint(deadline))
-			reply = handleWrite(site, string(request.Elements[1].Data), value)
-		}
-		if reply == closeConnection {
-			return
-		}
-		if isSilent = isSilent || reply == omitReply; !isSilent {
-			_, _ = connection.Write([]byte(reply))
-		}
-	}
+	cluster := routingtest.StartCluster(t, func(request routingtest.Request) string {
+		assert.True(t, request.IsLowPriority)
+		mutex.Lock()
+		defer mutex.Unlock()
+		deadline := fmt.Sprint(request.Deadline.Sub(fakeClockOrigin).Milliseconds())
+		return handleWrite(request.Node.Site, request.Arguments[1], strings.ReplaceAll(request.Arguments[2], deadlinePlaceholder, deadline))
+	}, "a-0", "b-0")
+	listeners := map[string]net.Listener{"a": cluster.Nodes["a-0"].Listener, "b": cluster.Nodes["b-0"].Listener}
+	return changestream.Options{Config: &config.Config{Cluster: cluster.Topology}, Site: "a"}, listeners
 }
 
 type testOperation struct {
@@ -112,12 +64,11 @@ func (o *testOperation) HandleReply(reply *protocol.Reply, mayHaveRun bool) bool
 
 func runOperations(t *testing.T, options changestream.Options, stallTimeout time.Duration, operations ...*testOperation) error {
 	options.UnavailableTimeout = stallTimeout
-	writer, err := Connect(t.Context(), options, 0)
+	writer, err := connectWriter(t.Context(), options, 0, 200*time.Millisecond)
 	if err != nil {
 		return err
 	}
 	defer writer.Close()
-	writer.writeLifetime = 200 * time.Millisecond
 	for _, operation := range operations {
 		if err := writer.Submit(changestream.Record{Key: []byte(operation.key)}, operation); err != nil {
 			return err
@@ -215,10 +166,9 @@ func TestConnectNamesCause(t *testing.T) {
 
 func TestMaxRateDelaysSubmissions(t *testing.T) {
 	options, _ := startFakeSites(t, func(_, _, _ string) string { return omitReply })
-	writer, err := Connect(t.Context(), options, 50)
+	writer, err := connectWriter(t.Context(), options, 50, time.Second)
 	require.NoError(t, err)
 	defer writer.Close()
-	writer.writeLifetime = time.Second
 	startTime := time.Now()
 	for range 12 {
 		require.NoError(t, writer.Submit(changestream.Record{}, new(testOperation)))
@@ -234,10 +184,9 @@ func TestSubmitBlocksWhenWindowIsFull(t *testing.T) {
 		return omitReply
 	})
 	options.UnavailableTimeout = 300 * time.Millisecond
-	writer, err := Connect(t.Context(), options, 0)
+	writer, err := connectWriter(t.Context(), options, 0, time.Second)
 	require.NoError(t, err)
 	defer writer.Close()
-	writer.writeLifetime = time.Second
 	value := make([]byte, valueSize)
 	for index := 0; index <= maxPendingSize/valueSize && err == nil; index++ {
 		err = writer.Submit(changestream.Record{Key: fmt.Append(nil, index), Value: value}, new(testOperation))
@@ -256,37 +205,18 @@ func TestSuccessorAndFlushFollowTheDeadlineOfAnAbandonedWrite(t *testing.T) {
 		deadlines, arrivalTimes = append(deadlines, fakeClockOrigin.Add(time.Duration(milliseconds)*time.Millisecond)), append(arrivalTimes, time.Now())
 		return []string{"+OK\r\n", closeConnection}[len(deadlines)%2]
 	})
-	writer, err := Connect(t.Context(), options, 0)
+	writer, err := connectWriter(t.Context(), options, 0, time.Second)
 	require.NoError(t, err)
 	defer writer.Close()
-	writer.writeLifetime = time.Second
 	startTime := time.Now()
 	for range 2 {
 		require.NoError(t, writer.Submit(changestream.Record{Key: []byte("k")}, &testOperation{key: "k", value: deadlinePlaceholder}))
 	}
 	require.NoError(t, writer.Flush())
-	require.NoError(t, writer.CheckAbandonedWrites())
 	mutex.Lock()
 	defer mutex.Unlock()
 	require.WithinRange(t, deadlines[0], startTime.Add(-time.Minute), arrivalTimes[2])
 	require.WithinRange(t, deadlines[2], startTime.Add(-time.Minute), time.Now())
-}
-
-func TestAbandonedWriteWithoutDeadlineIsReported(t *testing.T) {
-	for _, firstReply := range []string{"-UNCERTAIN x\r\n", closeConnection} {
-		nextReply := firstReply
-		options, listeners := startFakeSites(t, func(_, _, _ string) (reply string) {
-			reply, nextReply = nextReply, "+OK\r\n"
-			return reply
-		})
-		options.Site = "b"
-		writer, err := Connect(t.Context(), options, 0)
-		require.NoError(t, err)
-		require.NoError(t, writer.Submit(changestream.Record{}, new(testOperation)))
-		require.NoError(t, writer.Flush())
-		writer.Close()
-		require.ErrorContains(t, writer.CheckAbandonedWrites(), listeners["b"].Addr().String())
-	}
 }
 
 func TestMaxRateDelaysRetries(t *testing.T) {
@@ -307,26 +237,14 @@ func TestMaxRateDelaysRetries(t *testing.T) {
 	require.Greater(t, time.Since(startTime), 900*time.Millisecond)
 }
 
-func TestFailedHolderIsAvoidedAfterTheRoutesAreReloaded(t *testing.T) {
-	options, listeners := startFakeSites(t, func(_, _, _ string) string { return "+OK\r\n" })
-	writer, err := Connect(t.Context(), options, 0)
-	require.NoError(t, err)
-	writer.Close()
-	holder, neighbor := listeners["b"].Addr().String(), listeners["a"].Addr().String()
-	(&link{writer: writer, id: linkID{address: holder}}).serveQueue() // It fails, because the Writer is closed.
-	writer.routes = []*routeTable{{Routes: slotmap.Routes{Intervals: []slotmap.RouteInterval{{Addresses: []string{holder}}}}, sourceAddress: neighbor}}
-	require.Equal(t, neighbor, writer.selectLink(0).address)
-}
-
 func TestCloseFollowsTheDeadlineOfAnUnansweredWrite(t *testing.T) {
 	values := make(chan string, 1)
 	options, _ := startFakeSites(t, func(_, _, value string) string {
 		values <- value
 		return omitReply
 	})
-	writer, err := Connect(t.Context(), options, 0)
+	writer, err := connectWriter(t.Context(), options, 0, time.Second)
 	require.NoError(t, err)
-	writer.writeLifetime = time.Second
 	require.NoError(t, writer.Submit(changestream.Record{}, &testOperation{value: deadlinePlaceholder}))
 	milliseconds, _ := strconv.ParseInt(<-values, 10, 64)
 	writer.Close()
