@@ -13,7 +13,8 @@ import (
 
 const maxSendSize = 128 << 10
 
-var errDeadlineNotEnforced = rejectionError{errors.New("the cluster does not enforce the deadlines of writes; run leasekv upgrade finish")}
+// errDeadlineNotEnforced is no rejection, because a node with an empty disk may not know the cluster version yet.
+var errDeadlineNotEnforced = errors.New("the cluster does not enforce the deadlines of writes; run leasekv upgrade finish")
 
 // writeLink is a pipelined connection for writes.
 type writeLink struct {

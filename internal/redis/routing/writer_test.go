@@ -116,7 +116,10 @@ func TestWriteThatWasNeverSentIsRefused(t *testing.T) {
 	cluster := routingtest.StartCluster(t, nil, "a-0")
 	writer := startWriter(t, cluster, time.Hour)
 	cluster.Nodes["a-0"].IgnoresDeadlines.Store(true)
-	err := <-startWrite(writer, ResendNever, Write{}).done
+	write := startWrite(writer, ResendNever, Write{})
+	require.Eventually(t, func() bool { return writer.FindFailure() != nil }, time.Minute, time.Millisecond)
+	writer.StopWrite(&write.Write, context.Canceled)
+	err := <-write.done
 	require.ErrorIs(t, err, ErrRefused)
 	require.ErrorContains(t, err, "upgrade finish")
 	require.NoError(t, cluster.Nodes["a-0"].Listener.Close())
