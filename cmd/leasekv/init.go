@@ -36,7 +36,7 @@ type initCommand struct {
 const secureInstructions = `Each host needs only %[1]s and these files, at the same relative paths:
   ca.crt  users.toml  nodes/NAME.pem (its own)
 Keep private/ on this machine. It has the CA key, and the passwords of these users:
-  admin  monitor  app (read-write)  edge-reader (read-only)
+  admin  monitor  app (read-write)  loader (read-write, for bulk loads)  edge-reader (read-only)
 Start each node, then create the cluster once, from here:
   leasekv serve --config %[1]s --node %[2]s --data-dir DIR
   leasekv bootstrap --config %[1]s

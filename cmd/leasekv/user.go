@@ -26,6 +26,11 @@ type keyPatternsFlag struct {
 	WriteKeyPatterns []string `name:"write-keys" sep:"none" placeholder:"PATTERN" help:"Let a read-write user write only those of its keys that match a pattern. Repeatable."`
 }
 
+type attributeFlags struct {
+	Attributes        []security.Attribute `name:"set" placeholder:"ATTRIBUTE" help:"Set bulk, refuse_resends (which new users have), require_once or require_deadline. Repeatable."`
+	ClearedAttributes []security.Attribute `name:"clear" placeholder:"ATTRIBUTE" help:"Clear an attribute. Repeatable."`
+}
+
 type userCommand struct {
 	secureConfigFlag
 	settingsChangeFlags
@@ -36,13 +41,15 @@ type userCommand struct {
 	Add  struct {
 		userArgument
 		keyPatternsFlag
+		attributeFlags
 		Role security.Role `default:"read-only" help:"read-only, read-write, monitor or admin."`
 	} `cmd:"" help:"Add a user with a random password."`
 	Change struct {
 		userArgument
 		keyPatternsFlag
+		attributeFlags
 		Role security.Role `help:"read-only, read-write, monitor or admin."`
-	} `cmd:"" help:"Change the role or the key patterns of a user."`
+	} `cmd:"" help:"Change the role, the key patterns or the attributes of a user."`
 	RotatePassword  userArgument `cmd:"" help:"Give a user a new password. The earlier ones stay valid."`
 	RetirePasswords userArgument `cmd:"" help:"Remove all passwords of a user but the newest."`
 	Remove          userArgument `cmd:"" help:"Remove a user."`
@@ -54,20 +61,15 @@ func (c *userCommand) Run(ctx context.Context, command *kong.Context, output io.
 		return err
 	}
 	directory, action := configuration.CredentialsDirectory, security.UserAction(command.Selected().Name)
-	if action == security.ChangeUser && c.Change.Role == "" && len(c.Change.KeyPatterns)+len(c.Change.WriteKeyPatterns) == 0 {
-		return errors.New("expected --role, --keys or --write-keys")
+	change := c.buildChange(action)
+	if action == security.ChangeUser && change.Role == "" &&
+		len(change.KeyPatterns)+len(change.WriteKeyPatterns)+len(change.Attributes)+len(change.ClearedAttributes) == 0 {
+		return errors.New("expected --role, --keys, --write-keys, --set or --clear")
 	}
 	client := connectToSettings(ctx, configuration)
 	if action == "list" {
 		return c.printUsers(ctx, client, directory, output)
 	}
-	change := security.UserChange{Action: action, UserEntry: map[security.UserAction]security.UserEntry{
-		security.AddUser:         {Name: c.Add.Name, Role: c.Add.Role, KeyPatterns: c.Add.KeyPatterns, WriteKeyPatterns: c.Add.WriteKeyPatterns},
-		security.ChangeUser:      {Name: c.Change.Name, Role: c.Change.Role, KeyPatterns: c.Change.KeyPatterns, WriteKeyPatterns: c.Change.WriteKeyPatterns},
-		security.RotatePassword:  {Name: c.RotatePassword.Name},
-		security.RetirePasswords: {Name: c.RetirePasswords.Name},
-		security.RemoveUser:      {Name: c.Remove.Name},
-	}[action]}
 	result := settings.Result{UnreachedNodes: []string{}}
 	var message string
 	editErr := security.EditUsers(directory, func(file *security.UsersFile) error {
@@ -79,10 +81,13 @@ func (c *userCommand) Run(ctx context.Context, command *kong.Context, output io.
 				"Copy it to every node, which loads it without a restart, unless the cluster stores the users.\n", security.GetUsersPath(directory))
 			return file.ApplyChange(change, file.ApplyLocally)
 		}
+		if err := change.CheckClusterVersion(client.getClusterVersion()); err != nil && client.failure == nil {
+			return err
+		}
 		file.IsReplicated = true
 		return file.ApplyChange(change, func(change *security.UserChange) (_ []security.UserEntry, err error) {
 			if result, err = client.applyChange(ctx, c.settingsChangeFlags, settings.Change{User: change}); err == nil {
-				message = client.describeResult(settings.Change{User: change}, result) + client.describeReplacedUsers(file)
+				message = client.describeResult(settings.Change{User: change}, result) + client.describeReplacedUsers(file) + client.describeMissingDefault(*change)
 			}
 			return result.Users, err
 		})
@@ -105,6 +110,36 @@ func (c *userCommand) Run(ctx context.Context, command *kong.Context, output io.
 // usesUsersFiles reports whether each node takes the users from its own file, as before bootstrap or during an upgrade.
 func (c *settingsClient) usesUsersFiles(file *security.UsersFile) bool {
 	return file.Entries != nil && !file.IsReplicated && !c.areCredentialsRefused && c.getClusterVersion() < topology.ClusterVersion7
+}
+
+func (c *userCommand) buildChange(action security.UserAction) security.UserChange {
+	change := security.UserChange{Action: action}
+	setArguments := func(name string, role security.Role, keys keyPatternsFlag, attributes attributeFlags) {
+		change.Name, change.Role, change.KeyPatterns, change.WriteKeyPatterns = name, role, keys.KeyPatterns, keys.WriteKeyPatterns
+		change.Attributes, change.ClearedAttributes = attributes.Attributes, attributes.ClearedAttributes
+	}
+	switch action {
+	case security.AddUser:
+		setArguments(c.Add.Name, c.Add.Role, c.Add.keyPatternsFlag, c.Add.attributeFlags)
+	case security.ChangeUser:
+		setArguments(c.Change.Name, c.Change.Role, c.Change.keyPatternsFlag, c.Change.attributeFlags)
+	case security.RotatePassword:
+		change.Name = c.RotatePassword.Name
+	case security.RetirePasswords:
+		change.Name = c.RetirePasswords.Name
+	case security.RemoveUser:
+		change.Name = c.Remove.Name
+	}
+	return change
+}
+
+// describeMissingDefault gives the remaining step for a writer that was added during an upgrade.
+func (c *settingsClient) describeMissingDefault(change security.UserChange) string {
+	if change.Action != security.AddUser || change.Role != security.RoleReadWrite || security.SupportsAttributes(c.getClusterVersion()) {
+		return ""
+	}
+	return fmt.Sprintf("Cluster version %d has no attributes. After upgrade finish, run: leasekv user change %s --set %s\n",
+		c.getClusterVersion(), change.Name, security.AttributeRefuseResends)
 }
 
 // describeReplacedUsers names the nodes, and the local file, whose users differed from those that a change was applied to.
@@ -140,9 +175,10 @@ func (c *userCommand) printUsers(ctx context.Context, client *settingsClient, di
 	}); err != nil {
 		return err
 	}
-	rows := [][]any{{"USER", "ROLE", "PASSWORDS", "KEYS", "WRITE KEYS"}}
+	rows := [][]any{{"USER", "ROLE", "PASSWORDS", "KEYS", "WRITE KEYS", "ATTRIBUTES"}}
 	for _, user := range users {
-		rows = append(rows, []any{user.Name, user.Role, user.PasswordCount, strings.Join(user.KeyPatterns, " "), strings.Join(user.WriteKeyPatterns, " ")})
+		attributes := strings.Trim(fmt.Sprint(user.Attributes), "[]")
+		rows = append(rows, []any{user.Name, user.Role, user.PasswordCount, strings.Join(user.KeyPatterns, " "), strings.Join(user.WriteKeyPatterns, " "), attributes})
 	}
 	return printListing(output, c.IsJSON, users, rows)
 }

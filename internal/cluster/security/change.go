@@ -30,8 +30,9 @@ func (a UserAction) AddsPassword() bool { return a == AddUser || a == RotatePass
 // UserChange is one change of one user.
 type UserChange struct {
 	Action UserAction `json:"action"`
-	// UserEntry has the arguments. Its PasswordHashes are added. A new user without KeyPatterns gets all keys.
+	// UserEntry has the arguments. Its PasswordHashes and Attributes are added. A new user without KeyPatterns gets all keys.
 	UserEntry
+	ClearedAttributes []Attribute `json:"cleared_attributes,omitempty"`
 }
 
 // Describe returns the command that makes the change.
@@ -45,6 +46,12 @@ func (c *UserChange) Describe() string {
 	}
 	for _, pattern := range c.WriteKeyPatterns {
 		words = append(words, "--write-keys", strconv.Quote(pattern))
+	}
+	for _, attribute := range c.Attributes {
+		words = append(words, "--set", string(attribute))
+	}
+	for _, attribute := range c.ClearedAttributes {
+		words = append(words, "--clear", string(attribute))
 	}
 	return strings.Join(words, " ")
 }
@@ -62,6 +69,10 @@ func (c *UserChange) ApplyTo(entries []UserEntry, version topology.ClusterVersio
 	case AddUser, ChangeUser, RotatePassword:
 		if c.Action != AddUser && !entry.Role.HasKeys() && c.Role.HasKeys() && len(c.KeyPatterns) == 0 {
 			return nil, fmt.Errorf("user %q has role %s and so no key patterns; pass --keys", c.Name, entry.Role)
+		}
+		var err error
+		if entry.Attributes, err = c.computeAttributes(*entry, version); err != nil {
+			return nil, err
 		}
 		entry.setPermissions(c.Role, c.KeyPatterns, c.WriteKeyPatterns)
 		if entry.Role == RoleReadOnly && entry.WriteKeyPatterns != nil {
@@ -81,6 +92,11 @@ func (c *UserChange) ApplyTo(entries []UserEntry, version topology.ClusterVersio
 	}
 	if hasAdministrator(entries) && !hasAdministrator(next) {
 		return nil, errors.New("no user with the role admin would remain; add another first")
+	}
+	for _, entry := range next {
+		if err := entry.CheckClusterVersion(version); err != nil {
+			return nil, err
+		}
 	}
 	return next, ValidateUsers(next)
 }

@@ -24,6 +24,7 @@ const (
 	AdminUserName       = "admin"
 	MonitorUserName     = "monitor"
 	ApplicationUserName = "app"
+	LoaderUserName      = "loader"
 	ReaderUserName      = "edge-reader"
 )
 
@@ -91,9 +92,10 @@ func populateDirectory(directory string, nodes []topology.Node) error {
 		{Name: AdminUserName, Role: RoleAdmin},
 		{Name: MonitorUserName, Role: RoleMonitor},
 		{Name: ApplicationUserName, Role: RoleReadWrite},
+		{Name: LoaderUserName, Role: RoleReadWrite, Attributes: []Attribute{AttributeBulk}},
 		{Name: ReaderUserName, Role: RoleReadOnly},
 	} {
-		if err := file.ApplyChange(UserChange{AddUser, entry}, file.ApplyLocally); err != nil {
+		if err := file.ApplyChange(UserChange{Action: AddUser, UserEntry: entry}, file.ApplyLocally); err != nil {
 			return err
 		}
 	}

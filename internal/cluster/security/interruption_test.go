@@ -13,7 +13,7 @@ func TestRotationWithUnknownOutcomeKeepsPasswordAndBlocksRetirement(t *testing.T
 	var sentHash PasswordHash
 	failRotation := func(cause error) {
 		require.ErrorIs(t, EditUsers(directory, func(file *UsersFile) error {
-			return file.ApplyChange(UserChange{RotatePassword, UserEntry{Name: ApplicationUserName}}, func(change *UserChange) ([]UserEntry, error) {
+			return file.ApplyChange(UserChange{Action: RotatePassword, UserEntry: UserEntry{Name: ApplicationUserName}}, func(change *UserChange) ([]UserEntry, error) {
 				sentHash = change.PasswordHashes[0]
 				return nil, cause
 			})
@@ -37,7 +37,7 @@ func TestRotationWithUnknownOutcomeKeepsPasswordAndBlocksRetirement(t *testing.T
 func TestFailedWriteOfUsersFileReportsWhetherTheChangeHasTakenEffect(t *testing.T) {
 	for _, action := range []UserAction{AddUser, ChangeUser, RotatePassword, RetirePasswords, RemoveUser} {
 		for _, isReplicated := range []bool{false, true} {
-			directory, change := createTestDirectory(t), UserChange{action, UserEntry{Name: ApplicationUserName, Role: RoleReadOnly}}
+			directory, change := createTestDirectory(t), UserChange{Action: action, UserEntry: UserEntry{Name: ApplicationUserName, Role: RoleReadOnly}}
 			if action == AddUser {
 				change.Name = "added"
 			}

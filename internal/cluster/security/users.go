@@ -48,6 +48,7 @@ type permissions struct {
 	keyPatterns [][]byte
 	// writeKeyPatterns, unless it is empty, further limits writes.
 	writeKeyPatterns [][]byte
+	attributes       []Attribute
 }
 
 // NewUsers returns the users of entries.
@@ -72,6 +73,7 @@ func (u *Users) Replace(entries []UserEntry) error {
 		granted := &permissions{
 			role: entry.Role, isWritable: entry.Role == RoleReadWrite, hasAllKeys: slices.Contains(entry.KeyPatterns, allKeysPattern),
 			keyPatterns: convertPatterns(entry.KeyPatterns), writeKeyPatterns: convertPatterns(entry.WriteKeyPatterns),
+			attributes: entry.Attributes,
 		}
 		for _, hash := range entry.PasswordHashes {
 			user := findUser(previous[entry.Name], hash)

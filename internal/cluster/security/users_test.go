@@ -45,7 +45,7 @@ func TestAuthenticatedUsersFollowReloads(t *testing.T) {
 	requirePermissions(authenticateUser(AdminUserName), "false false false false")
 
 	applyEdit(func(file *UsersFile) error {
-		return file.ApplyChange(UserChange{AddUser, UserEntry{Name: "fraud", Role: RoleReadWrite, KeyPatterns: []string{"x", "card:*"}, WriteKeyPatterns: []string{"card:*"}}}, file.ApplyLocally)
+		return file.ApplyChange(UserChange{Action: AddUser, UserEntry: UserEntry{Name: "fraud", Role: RoleReadWrite, KeyPatterns: []string{"x", "card:*"}, WriteKeyPatterns: []string{"card:*"}}}, file.ApplyLocally)
 	})
 	first := authenticateUser("fraud")
 	requirePermissions(first, "true true false false")
@@ -53,9 +53,10 @@ func TestAuthenticatedUsersFollowReloads(t *testing.T) {
 		t.Error("HasAllKeys is wrong")
 	}
 	require.ErrorContains(t, EditUsers(directory, newEdit(AddUser, "fraud", RoleAdmin)), "already exists")
-	require.ErrorContains(t, EditUsers(directory, newEdit(ChangeUser, "fraud", RoleReadOnly)), "--write-keys")
+	applyEdit(newEdit(ChangeUser, "fraud", RoleReadOnly))
+	require.Equal(t, []string{"card:*"}, users.GetEntries()[5].WriteKeyPatterns)
 	applyEdit(func(file *UsersFile) error {
-		return file.ApplyChange(UserChange{ChangeUser, UserEntry{Name: "fraud", Role: RoleReadOnly, WriteKeyPatterns: []string{"*"}}}, file.ApplyLocally)
+		return file.ApplyChange(UserChange{Action: ChangeUser, UserEntry: UserEntry{Name: "fraud", Role: RoleReadOnly, WriteKeyPatterns: []string{"*"}}}, file.ApplyLocally)
 	})
 	requirePermissions(first, "true false false false")
 
@@ -82,8 +83,8 @@ func TestConcurrentEditsAreAllKept(t *testing.T) {
 	group.Wait()
 	file, err := ReadUsersFile(directory)
 	require.NoError(t, err)
-	if len(file.Entries) != 12 {
-		t.Errorf("there are %d users, expected 12", len(file.Entries))
+	if len(file.Entries) != 13 {
+		t.Errorf("there are %d users, expected 13", len(file.Entries))
 	}
 }
 
@@ -130,6 +131,6 @@ func FuzzUsersFile(f *testing.F) {
 
 func newEdit(action UserAction, name string, role Role) func(*UsersFile) error {
 	return func(file *UsersFile) error {
-		return file.ApplyChange(UserChange{action, UserEntry{Name: name, Role: role}}, file.ApplyLocally)
+		return file.ApplyChange(UserChange{Action: action, UserEntry: UserEntry{Name: name, Role: role}}, file.ApplyLocally)
 	}
 }

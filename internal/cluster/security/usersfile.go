@@ -18,6 +18,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/leasekv/leasekv/internal/base/textfile"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
@@ -50,6 +51,8 @@ type UserEntry struct {
 	// WriteKeyPatterns, unless it is empty, limits the writes of a read-write user to those of its keys that match one.
 	// A read-only user keeps it for its return to that role.
 	WriteKeyPatterns []string `toml:"write_keys,omitempty" json:"write_keys,omitempty"`
+	// Attributes apply to writes. A read-only user keeps them, as it does WriteKeyPatterns.
+	Attributes []Attribute `toml:"attributes,omitempty" json:"attributes,omitempty"`
 	// PasswordHashes has more than one element during a rotation. The newest is last.
 	PasswordHashes []PasswordHash `toml:"password_sha256" json:"password_sha256,omitempty"`
 }
@@ -139,6 +142,9 @@ func ValidateUsers(entries []UserEntry) error {
 		case len(entry.PasswordHashes) == 0 || slices.Contains(entry.PasswordHashes, HashPassword("")):
 			return fmt.Errorf("password_sha256 of user %q is empty or has the hash of an empty password", entry.Name)
 		}
+		if err := entry.validateAttributes(); err != nil {
+			return err
+		}
 		isNameUsed[entry.Name] = true
 	}
 	return nil
@@ -158,7 +164,7 @@ type ApplyFunc func(*UserChange) ([]UserEntry, error)
 
 // ApplyLocally is the ApplyFunc of users that are not replicated.
 func (f *UsersFile) ApplyLocally(change *UserChange) ([]UserEntry, error) {
-	return change.ApplyTo(f.Entries, 0)
+	return change.ApplyTo(f.Entries, topology.LatestClusterVersion)
 }
 
 // ApplyChange generates a password if the action needs one, and keeps the file at GetPasswordPath current.
