@@ -16,19 +16,19 @@ func (s *server) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.
 	if s.isRemoved.Load() {
 		return clock.Interval{}, false
 	}
-	return s.getEngines().ReadLocal(slot, keys, records, buffer)
+	return s.getEngines().ReadLocal(s.GetCluster().LocateHashedKeys(slot, keys), keys, records, buffer)
 }
 
 // Submit implements resp.Backend.
 func (s *server) Submit(request *command.Request, done func(reply []byte, isLocal bool)) {
 	done = s.latencies.timeRequest(request, done)
-	shards := s.shards.Load()
-	d := shards.drivers[shards.engines.GetShardIndex(request.Slot)]
+	drivers, rangeID := s.shards.Load().drivers, s.GetCluster().LocateHashedKeys(request.Slot, request.Keys)
+	d := drivers[rangeID.GetShardIndex(len(drivers))]
 	if s.isRemoved.Load() {
 		done(command.EncodeClusterDown("this node has been removed from the cluster"), false)
 	} else if !s.IsReady() {
 		done(command.EncodeLoading("this node has not joined a cluster; run leasekv bootstrap for a new one"), false)
-	} else if rangeID := request.Slot.GetRange(s.GetCluster().RangeCount); request.IsReadOnly && s.repairer.HasPendingRepair(rangeID, request.Keys) {
+	} else if request.IsReadOnly && s.repairer.HasPendingRepair(rangeID, request.Keys) {
 		timeout := time.AfterFunc(repairedReadTimeout, func() { done(command.EncodeTryAgain("this node is repairing damaged records"), false) })
 		go func() {
 			s.repairer.AwaitRepairs(rangeID, request.Keys)

@@ -52,7 +52,7 @@ func (s *server) getUsage(intervals []resp.RangeInterval) resp.Usage {
 // countStoredKeys returns the number of clients' keys that the store has in a range.
 func (s *server) countStoredKeys(rangeID topology.RangeID) (int64, error) {
 	keyCount := s.store.CountKeys(rangeID)
-	if rangeID != membershipSlot.GetRange(s.GetCluster().RangeCount) {
+	if rangeID != locateMembershipRecord(s.GetCluster()) {
 		return keyCount, nil
 	}
 	record, _, err := s.store.Get(rangeID, []byte(command.MembershipKey), nil)
@@ -63,9 +63,9 @@ func (s *server) countStoredKeys(rangeID topology.RangeID) (int64, error) {
 }
 
 func (s *server) prefetchKeys(store *logstore.Store, slots []topology.Slot, keys, values [][]byte) {
-	rangeIDs, rangeCount := make([]topology.RangeID, 0, resp.MaxPrefetchCount), s.GetCluster().RangeCount
-	for _, slot := range slots {
-		rangeIDs = append(rangeIDs, slot.GetRange(rangeCount))
+	rangeIDs, cluster := make([]topology.RangeID, 0, resp.MaxPrefetchCount), s.GetCluster()
+	for index, slot := range slots {
+		rangeIDs = append(rangeIDs, cluster.LocateHashedKeys(slot, keys[index:index+1]))
 	}
 	engines := s.getEngines()
 	engines.PrefetchViewPointers(rangeIDs)

@@ -19,7 +19,9 @@ import (
 // membershipPollInterval bounds how long a committed table stays unknown if the node that wrote it crashes.
 const membershipPollInterval = 5 * time.Second
 
-var membershipSlot = topology.HashSlot([]byte(command.MembershipKey))
+func locateMembershipRecord(cluster *topology.Cluster) topology.RangeID {
+	return cluster.LocateKey([]byte(command.MembershipKey))
+}
 
 func (s *server) startMembership() (func() error, error) {
 	s.startKeyspace()
@@ -76,7 +78,7 @@ func (s *server) watchMembership(ctx context.Context) {
 
 func (s *server) readLocalMembership() (_ storage.Record, isServed bool) {
 	records := make([]storage.Record, 1)
-	if _, isServed := s.getEngines().ReadLocal(membershipSlot, [][]byte{[]byte(command.MembershipKey)}, records, new([]byte)); !isServed {
+	if _, isServed := s.getEngines().ReadLocal(locateMembershipRecord(s.GetCluster()), [][]byte{[]byte(command.MembershipKey)}, records, new([]byte)); !isServed {
 		return storage.Record{}, false
 	}
 	return records[0], true

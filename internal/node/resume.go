@@ -12,7 +12,7 @@ import (
 // isFirstReadyVoter selects the voter of the record's range that continues a change, so that one node polls the others.
 func (s *server) isFirstReadyVoter(ctx context.Context) bool {
 	cluster := s.GetCluster()
-	voters := cluster.GetVoters(membershipSlot.GetRange(cluster.RangeCount))
+	voters := cluster.GetVoters(locateMembershipRecord(cluster))
 	ownIndex := slices.Index(voters, s.self.ID)
 	if ownIndex < 0 {
 		return false

@@ -49,7 +49,7 @@ func (s *server) checkLostChanges(ctx context.Context, current *settings.Setting
 func (s *server) fetchRecoveryTime(ctx context.Context, cluster *topology.Cluster) (time.Time, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	rangeID := membershipSlot.GetRange(cluster.RangeCount)
+	rangeID := locateMembershipRecord(cluster)
 	reports := make([]*disaster.Copy, len(cluster.Nodes))
 	failure := admin.CallEach(cluster.Nodes, func(index int, node topology.Node) error {
 		if node.ID != s.self.ID && !slices.Contains(cluster.GetVoters(rangeID), node.ID) {

@@ -59,8 +59,8 @@ func (s *server) startSlotMap() (stop func() error) {
 }
 
 func (s *server) hasLease(rangeID topology.RangeID) bool {
-	_, isServed := s.ReadLocal(topology.Slot(int(rangeID)*topology.SlotCount/s.GetCluster().RangeCount), nil, nil, new([]byte))
-	return isServed
+	_, isServed := s.getEngines().ReadLocal(rangeID, nil, nil, new([]byte))
+	return isServed && !s.isRemoved.Load()
 }
 
 func (u *slotMapUpdater) updateSlotMap(ctx context.Context) {

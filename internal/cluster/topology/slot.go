@@ -40,7 +40,17 @@ func HashSlot(key []byte) Slot {
 	return Slot(crc % SlotCount)
 }
 
+// LocateKey returns the range that stores key.
+func (c *Cluster) LocateKey(key []byte) RangeID {
+	return c.LocateHashedKeys(HashSlot(key), [][]byte{key})
+}
+
+// LocateHashedKeys is LocateKey for the keys of one request, without hashing them again. They share a range, and slot is
+// that of the first. A transaction may have no keys.
+func (c *Cluster) LocateHashedKeys(slot Slot, _ [][]byte) RangeID { return slot.GetRange(c.RangeCount) }
+
 // GetRange returns the range that contains the slot. rangeCount is a power of two, at most SlotCount.
+// Code that has a key and a Cluster calls LocateKey instead.
 func (s Slot) GetRange(rangeCount int) RangeID {
 	return RangeID(int(s) * rangeCount / SlotCount)
 }

@@ -12,7 +12,7 @@ import (
 // reports false if the request waits for more than the clock, or could meet the next step of the visibility grid.
 // It is safe for concurrent use.
 func (e *Engine) GetClockWait(request *command.Request) (delay time.Duration, isBrief bool) {
-	r := e.replicas[request.Slot.GetRange(len(e.replicas))].Load()
+	r := e.replicas[e.locateRequest(request)].Load()
 	if r == nil || !request.IsReadOnly || request.ClockBound != 0 {
 		return 0, false
 	}
@@ -32,7 +32,7 @@ func (e *Engine) GetClockWait(request *command.Request) (delay time.Duration, is
 // RepeatLocalRead returns the reply of ReadLocal after the delay of GetClockWait, or nil. It is safe for concurrent use.
 func (e *Engine) RepeatLocalRead(request *command.Request) []byte {
 	records := make([]storage.Record, len(request.Keys))
-	now, isServed := e.ReadLocal(request.Slot, request.Keys, records, new([]byte))
+	now, isServed := e.ReadLocal(e.locateRequest(request), request.Keys, records, new([]byte))
 	if !isServed || request.WatchesExpiredKey(records) {
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
@@ -57,14 +58,14 @@ func (s EngineSet) GetEngine(rangeID topology.RangeID) *Engine {
 	return s[rangeID.GetShardIndex(len(s))]
 }
 
-// GetShardIndex returns the index of the engine that has the slot.
-func (s EngineSet) GetShardIndex(slot topology.Slot) int {
-	return slot.GetRange(len(s[0].replicas)).GetShardIndex(len(s))
+// locateRequest returns the range of the request's keys, which is the same in every configuration. It is safe for concurrent use.
+func (e *Engine) locateRequest(request *command.Request) topology.RangeID {
+	return e.options.Cluster.LocateHashedKeys(request.Slot, request.Keys)
 }
 
-// ReadLocal is Engine.ReadLocal for any slot.
-func (s EngineSet) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (clock.Interval, bool) {
-	return s[s.GetShardIndex(slot)].ReadLocal(slot, keys, records, buffer)
+// ReadLocal is Engine.ReadLocal for any range.
+func (s EngineSet) ReadLocal(rangeID topology.RangeID, keys [][]byte, records []storage.Record, buffer *[]byte) (clock.Interval, bool) {
+	return s.GetEngine(rangeID).ReadLocal(rangeID, keys, records, buffer)
 }
 
 // CreateStoreBarrier is Engine.CreateStoreBarrier for any range.

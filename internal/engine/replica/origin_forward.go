@@ -160,7 +160,7 @@ func (e *Engine) receiveRequestRecords(from *peer, d *message.Decoder) {
 // decodeRequest rejects the current record unless payload is a request to its range.
 func (e *Engine) decodeRequest(d *message.Decoder, payload []byte, priority uint64) *command.Request {
 	request, err := command.DecodeWithUser(payload)
-	if err != nil || request.Slot.GetRange(len(e.replicas)) != d.Range {
+	if err != nil || e.locateRequest(request) != d.Range {
 		d.RejectRecord()
 	} else if priority < uint64(command.PriorityCount) {
 		request.Priority = command.Priority(priority)

@@ -127,7 +127,7 @@ func (e *Engine) startOperation(request *command.Request, source message.Hop, ti
 
 func (e *Engine) newOperation(request *command.Request, source message.Hop, timeout time.Duration, done func([]byte, message.Outcome)) *operation {
 	op := &operation{
-		replica: e.getReplica(request.Slot.GetRange(len(e.replicas))), request: request, hop: source,
+		replica: e.getReplica(e.locateRequest(request)), request: request, hop: source,
 		arrivedAt: e.clock.now, done: done, needsEntry: !request.IsReadOnly, mayMeetOldRelease: !e.cluster.HasClusterVersion(topology.ClusterVersion8),
 	}
 	op.arrival = op.replica.getCurrentArrival()

@@ -59,8 +59,8 @@ func (r *replica) loadRecords(v *lease.View, visibleIndex uint64, keys [][]byte,
 
 // ReadLocal implements rule R4 for a read that needs no waiting. It is safe for concurrent use, takes no lock,
 // and does not allocate for up to eight keys. The interval is the time against which deadlines are evaluated.
-func (e *Engine) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (clock.Interval, bool) {
-	r := e.replicas[slot.GetRange(len(e.replicas))].Load()
+func (e *Engine) ReadLocal(rangeID topology.RangeID, keys [][]byte, records []storage.Record, buffer *[]byte) (clock.Interval, bool) {
+	r := e.replicas[rangeID].Load()
 	if r == nil {
 		return clock.Unbounded, false
 	}

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/storage"
@@ -72,7 +71,7 @@ func TestRecoveryTakesCommitIndexOfAdoptedLog(t *testing.T) {
 	var staleDuration time.Duration
 	for range 1200 {
 		records := make([]storage.Record, 1)
-		_, isServed := holder.engine.ReadLocal(topology.HashSlot([]byte("card")), [][]byte{[]byte("card")}, records, new([]byte))
+		_, isServed := holder.engine.ReadLocal(holder.engine.cluster.LocateKey([]byte("card")), [][]byte{[]byte("card")}, records, new([]byte))
 		if isServed && *reply == "+OK\r\n" && string(records[0].Value) == "active" {
 			staleDuration += c.stepDuration
 		}

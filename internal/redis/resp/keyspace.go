@@ -122,7 +122,7 @@ func (c *connection) appendScanPage(cursor uint64, limit int, isMatched func(key
 		return err
 	}
 	return c.queryKeyspace(func(ctx context.Context, keyspace Keyspace) error {
-		scanner := pageScanner{keyspace: keyspace, rangeCount: len(scopes.slotMap.Primaries), limit: limit}
+		scanner := pageScanner{keyspace: keyspace, cluster: c.server.backend.GetCluster(), limit: limit}
 		if c.user != nil && !c.user.HasAllKeys() {
 			scanner.isReadable = func(key []byte) bool { return c.user.IsAllowed(key, false) }
 			if !c.user.GetRole().HasKeys() {

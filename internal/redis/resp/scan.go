@@ -28,8 +28,8 @@ func getFirstBucket(rangeID topology.RangeID) uint64 {
 	return uint64(rangeID) << storage.ScanPositionBitCount >> bucketShift
 }
 
-func getBucket(key []byte, rangeCount int) uint64 {
-	return getFirstBucket(topology.HashSlot(key).GetRange(rangeCount)) | storage.GetScanPosition(key)>>bucketShift
+func getBucket(key []byte, cluster *topology.Cluster) uint64 {
+	return getFirstBucket(cluster.LocateKey(key)) | storage.GetScanPosition(key)>>bucketShift
 }
 
 // pageScanner reads one page of SCAN.
@@ -38,8 +38,9 @@ func getBucket(key []byte, rangeCount int) uint64 {
 // scope, or, to bound the work, after an aligned block of 2^n buckets with at least minHiddenKeyCount hidden keys.
 // Counting hidden keys from the cursor instead would let a client find one by comparing adjacent cursors.
 type pageScanner struct {
-	keyspace          Keyspace
-	rangeCount, limit int
+	keyspace Keyspace
+	cluster  *topology.Cluster
+	limit    int
 	// isReadable is nil for a user who may read every key.
 	isReadable func(key []byte) bool
 
@@ -81,7 +82,7 @@ func (p *pageScanner) scanPage(ctx context.Context, selected scope, bucket uint6
 
 // addKey takes keys in the order of their buckets.
 func (p *pageScanner) addKey(key []byte) {
-	switch bucket := getBucket(key, p.rangeCount); {
+	switch bucket := getBucket(key, p.cluster); {
 	case bucket >= p.endBucket:
 	case p.isReadable == nil || p.isReadable(key):
 		p.keys = append(p.keys, key)

@@ -78,6 +78,7 @@ func (c *testClient) scanToEnd(cursor uint64, count int) (sortedKeys []string) {
 func TestCursorsSurviveConversionToFloat(t *testing.T) {
 	for _, rangeCount := range []int{1, 4096, topology.SlotCount} {
 		site := startSite(t, Options{})
+		site.cluster.RangeCount = rangeCount
 		site.setSlotMap(newSlotMap(rangeCount, nodeIDs{1}, nodeIDs{1}))
 		keys := site.addKeys("key:%d", 200)
 		require.Equal(t, keys, site.dialServer(t, 0).scanToEnd(0, 1))
@@ -90,7 +91,7 @@ func TestKeysOfOneBucketShareAPage(t *testing.T) {
 	var pair []string
 	for index := 0; pair == nil; index++ {
 		key := fmt.Sprint("{a}", index)
-		bucket := getBucket([]byte(key), site.cluster.RangeCount)
+		bucket := getBucket([]byte(key), site.cluster)
 		if other, isUsed := keysByBucket[bucket]; isUsed {
 			pair = []string{other, key}
 		}
@@ -112,7 +113,7 @@ func TestRepliesDoNotDependOnAHiddenKey(t *testing.T) {
 				// A client can compute the bucket of a key, and start at it.
 				client.runScript("AUTH debit debit-password => +OK")
 				firstCursor, _ := client.scanOnce(0, 1)
-				targetCursor := firstCursor>>bucketBitCount<<bucketBitCount | getBucket([]byte(target), site.cluster.RangeCount)
+				targetCursor := firstCursor>>bucketBitCount<<bucketBitCount | getBucket([]byte(target), site.cluster)
 				for _, user := range []string{"debit", "operator"} {
 					client.runScript(fmt.Sprintf("AUTH %s %[1]s-password => +OK", user))
 					for _, line := range []string{

@@ -30,7 +30,7 @@ func (s *simulation) recordUpdate(p *process, update storage.Update, proposed []
 		}
 	} else if id.ballot != 0 && s.proposedWrites[id] == nil {
 		s.proposedWrites[id] = slices.DeleteFunc(slices.Clone(proposed), func(write storage.Write) bool {
-			return topology.HashSlot(write.Key).GetRange(s.rangeCount) != update.Range
+			return s.cluster.LocateKey(write.Key) != update.Range
 		})
 	}
 	for _, write := range update.Writes {

@@ -125,7 +125,7 @@ func (s *simulation) startNode(n *node) {
 		Host: p, PolicyOverride: p.overridePolicy, Logger: slog.New(probingHandler{handler, p}),
 		Changes: p.changes, Store: observedStore{n.disk.store, p}, Log: &p.log, IsLogRolledBack: n.disk.isRolledBack, IsLogCopied: n.disk.isCopy, Settings: n.disk.settings,
 	}, max(s.shardCount, 1), func(options *replica.Options) { options.Network = shardNetwork{p, options.Shard.Index} })
-	p.engine, n.disk.isRolledBack, n.disk.isCopy = &engineSet{engines}, false, false
+	p.engine, n.disk.isRolledBack, n.disk.isCopy = &engineSet{engines, p.cluster}, false, false
 	s.requireNoError(err)
 	p.setTimer(s.drawDuration(0, time.Millisecond))
 }

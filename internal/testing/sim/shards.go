@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/cluster/disaster"
 	clustersettings "github.com/leasekv/leasekv/internal/cluster/settings"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
@@ -12,10 +13,14 @@ import (
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // engineSet passes each call to the shards that it concerns, as package node does.
-type engineSet struct{ replica.EngineSet }
+type engineSet struct {
+	replica.EngineSet
+	initialCluster *topology.Cluster
+}
 
 // shardNetwork implements transport.Network for one shard.
 type shardNetwork struct {
@@ -54,7 +59,7 @@ func (s *engineSet) awaitShards(call func(engine *replica.Engine, done func()), 
 }
 
 func (s *engineSet) selectEngine(request *command.Request) *replica.Engine {
-	return s.EngineSet[s.GetShardIndex(request.Slot)]
+	return s.GetEngine(s.initialCluster.LocateHashedKeys(request.Slot, request.Keys))
 }
 
 func (s *engineSet) Submit(request *command.Request, done func(reply []byte, isLocal bool)) {
@@ -110,4 +115,8 @@ func (s *engineSet) ObserveUnknownNode(id topology.NodeID) {
 
 func (s *engineSet) ObserveReplacement(id topology.NodeID) {
 	s.callShards(func(engine *replica.Engine) { engine.ObserveReplacement(id) })
+}
+
+func (s *engineSet) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (clock.Interval, bool) {
+	return s.EngineSet.ReadLocal(s.initialCluster.LocateHashedKeys(slot, keys), keys, records, buffer)
 }
