@@ -106,9 +106,12 @@ const (
 	frameFlagLimit
 )
 
-// ConvertWrite returns a record that aliases write.
-func ConvertWrite(write storage.Write) Record {
-	return Record{Key: write.Key, Value: write.Value, ExpiresAt: Time(write.ExpiresAt), Exists: write.Exists}
+// ConvertWrite returns a record that aliases write. A Record holds only a plain string, so any other encoding is an error.
+func ConvertWrite(write storage.Write) (Record, error) {
+	if err := write.CheckPlainString(); err != nil {
+		return Record{}, err
+	}
+	return Record{Key: write.Key, Value: write.Value, ExpiresAt: Time(write.ExpiresAt), Exists: write.Exists}, nil
 }
 
 // AppendTo appends the encoding of r. After Frame.AppendTo, that adds r to the frame's Records.
@@ -165,7 +168,11 @@ func (d *frameDecoder) readRange() topology.RangeID {
 }
 
 func (d *frameDecoder) readRecord() Record {
-	isUnchanged, record := d.ReadBool(), ConvertWrite(field.ReadWrite(&d.Reader, 0))
+	isUnchanged := d.ReadBool()
+	record, err := ConvertWrite(field.ReadWrite(&d.Reader, 0))
+	if err != nil {
+		d.Fail()
+	}
 	record.IsUnchanged = isUnchanged
 	return record
 }

@@ -78,7 +78,7 @@ func (s *server) watchMembership(ctx context.Context) {
 
 func (s *server) readLocalMembership() (_ storage.Record, isServed bool) {
 	records := make([]storage.Record, 1)
-	if _, isServed := s.getEngines().ReadLocal(locateMembershipRecord(s.GetCluster()), [][]byte{[]byte(command.MembershipKey)}, records, new([]byte)); !isServed {
+	if _, isServed := s.getEngines().ReadLocal(locateMembershipRecord(s.GetCluster()), [][]byte{[]byte(command.MembershipKey)}, records, new([]byte)); !isServed || records[0].Encoding != storage.PlainString {
 		return storage.Record{}, false
 	}
 	return records[0], true

@@ -1,5 +1,29 @@
 package storage
 
+import "fmt"
+
+// Encoding identifies the data type and the codec of a value. Logs, snapshots and stores carry it without interpreting it.
+// Its values are part of the disk and wire formats.
+type Encoding uint8
+
+// PlainString is an uncompressed string. It takes no space in any format, and is the only encoding before cluster version 9.
+const PlainString Encoding = 0
+
+// CheckPlainString returns an error unless Value is an uncompressed string.
+func (r Record) CheckPlainString() error {
+	if r.Encoding != PlainString {
+		return UnsupportedEncodingError(r.Encoding)
+	}
+	return nil
+}
+
+// UnsupportedEncodingError reports a value whose encoding the caller cannot interpret.
+type UnsupportedEncodingError Encoding
+
+func (e UnsupportedEncodingError) Error() string {
+	return fmt.Sprintf("the value has the unsupported encoding %d", uint8(e))
+}
+
 // CopyValue appends the value to buffer. It returns a record that refers to the copy, and the extended buffer.
 func (r Record) CopyValue(buffer []byte) (Record, []byte) {
 	if r.Exists {

@@ -44,6 +44,8 @@ type Record struct {
 	// ExpiresAt is in Unix milliseconds; zero means no expiry. A store never removes an expired key by itself.
 	ExpiresAt int64
 	Exists    bool
+	// Encoding is the format of Value. It is PlainString for a key that does not exist.
+	Encoding Encoding
 }
 
 // Write replaces the record of a key. A record that does not exist is stored as a tombstone.

@@ -170,8 +170,12 @@ func (f *Follower) addRecord(followed *followedRange, record *changelog.Record) 
 	followed.Advance(changestream.RangeCursor{Term: record.Term, Index: record.Index, CompleteTime: convertTime(entry.GetTime()) - 1})
 	for index, write := range entry.Writes {
 		if f.isSelected(&entry.Writes[index]) {
+			converted, err := changestream.ConvertWrite(write)
+			if err != nil {
+				return err
+			}
 			f.frame.Changes = append(f.frame.Changes, changestream.Change{
-				Record: changestream.ConvertWrite(write), Range: record.Range, Index: record.Index, Time: followed.CompleteTime + 1, User: string(entry.GetUser()),
+				Record: converted, Range: record.Range, Index: record.Index, Time: followed.CompleteTime + 1, User: string(entry.GetUser()),
 				ChangeDeadlines: f.getDeadlines(entry, index), IsTimeInexact: entry.IsStampInexact && f.MarksInexactTimes,
 			})
 		}

@@ -33,12 +33,12 @@ func (p Proof) DescribeSnapshot(frame *changestream.Frame, opened replica.Snapsh
 }
 
 // ConvertSnapshotWrite returns the record for a write of opened, without a value that the reader already has.
-func ConvertSnapshotWrite(opened replica.Snapshot, write storage.Write) changestream.Record {
-	record := changestream.ConvertWrite(write)
+func ConvertSnapshotWrite(opened replica.Snapshot, write storage.Write) (changestream.Record, error) {
+	record, err := changestream.ConvertWrite(write)
 	if write.Exists && write.Version <= opened.KnownIndex {
 		record.Value, record.IsUnchanged = nil, true
 	}
-	return record
+	return record, err
 }
 
 // serveSnapshots opens all snapshots before it sends the first, so that their times are close.
@@ -86,7 +86,10 @@ func (s *Server) sendRecords(r *response, opened replica.Snapshot, records []byt
 			return r.sendFrame(&changestream.Frame{IsSnapshotEnd: true}, records)
 		}
 		if (write.Exists || opened.IsIncremental) && r.isSelected(&write) {
-			record := ConvertSnapshotWrite(opened, write)
+			record, err := ConvertSnapshotWrite(opened, write)
+			if err != nil {
+				return err
+			}
 			records = record.AppendTo(records)
 		}
 		if scannedBytes += len(write.Key) + len(write.Value) + 16; scannedBytes >= snapshotFrameBytes {

@@ -69,23 +69,6 @@ func ReadVoters(reader *wire.Reader) []topology.NodeID {
 	return voters
 }
 
-// AppendWrite encodes a write without its version.
-func AppendWrite(buffer []byte, write *storage.Write) []byte {
-	buffer = wire.AppendBytes(buffer, write.Key)
-	if !write.Exists {
-		return append(buffer, 0)
-	}
-	return wire.AppendBytes(binary.AppendUvarint(buffer, uint64(write.ExpiresAt)+1), write.Value)
-}
-
-func ReadWrite(reader *wire.Reader, version uint64) storage.Write {
-	write := storage.Write{Key: reader.ReadBytes(), Record: storage.Record{Version: version}}
-	if expiry := reader.ReadUvarint(); expiry != 0 {
-		write.Exists, write.ExpiresAt, write.Value = true, int64(expiry-1), reader.ReadBytes()
-	}
-	return write
-}
-
 // HasDistinctNodeIDs also requires that no ID is zero.
 func HasDistinctNodeIDs(voters []topology.NodeID) bool {
 	for index, id := range voters {

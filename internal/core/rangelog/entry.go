@@ -24,6 +24,9 @@ const (
 	VoterEntry
 	DigestEntry
 	SealEntry
+	// encodedCommandEntry is the stored kind of a CommandEntry with a value that is not a plain string. Each of its writes
+	// has an encoding byte. Releases before cluster version 9 reject it.
+	encodedCommandEntry
 )
 
 // RequestID identifies a client write. In any log, the sequences of one origin strictly increase (rule R5).
@@ -102,16 +105,23 @@ func (e *Entry) GetMemorySize() int64 {
 
 // EncodeCommand returns the data of an entry that holds the final effect of a client request.
 func EncodeCommand(request RequestID, when Schedule, reply []byte, writes []storage.Write) []byte {
-	size := 48 + typicalStampSize + len(reply)
+	kind, size := CommandEntry, 48+typicalStampSize+len(reply)
 	for index := range writes {
 		size += 24 + len(writes[index].Key) + len(writes[index].Value)
+		if writes[index].Encoding != storage.PlainString {
+			kind = encodedCommandEntry
+		}
 	}
-	data := append(make([]byte, 0, size), byte(CommandEntry))
+	data := append(make([]byte, 0, size), byte(kind))
 	data = binary.LittleEndian.AppendUint64(data, uint64(request.Origin))
 	data = AppendSchedule(binary.AppendUvarint(data, request.Sequence), when)
 	data = binary.AppendUvarint(wire.AppendBytes(data, reply), uint64(len(writes)))
 	for index := range writes {
-		data = field.AppendWrite(data, &writes[index])
+		if kind == encodedCommandEntry {
+			data = field.AppendWriteWithEncoding(data, &writes[index])
+		} else {
+			data = field.AppendWrite(data, &writes[index])
+		}
 	}
 	return data
 }
@@ -138,13 +148,19 @@ func DecodeEntry(position storage.Position, data []byte) (*Entry, error) {
 	e.Kind = EntryKind(data[0])
 	reader := wire.NewReader(data[1:])
 	switch e.Kind {
-	case CommandEntry:
+	case CommandEntry, encodedCommandEntry:
+		hasEncodings := e.Kind == encodedCommandEntry
+		e.Kind = CommandEntry
 		e.Request = RequestID{Origin: ProcessID(reader.ReadUint64()), Sequence: reader.ReadUvarint()}
 		e.Schedule, e.Reply = ReadSchedule(&reader), reader.ReadBytes()
 		writeCount := reader.ReadCount()
 		e.Writes = slices.Grow(block.writes[:0], writeCount)[:writeCount]
 		for index := range e.Writes {
-			e.Writes[index] = field.ReadWrite(&reader, position.Index)
+			if hasEncodings {
+				e.Writes[index] = field.ReadWriteWithEncoding(&reader, position.Index)
+			} else {
+				e.Writes[index] = field.ReadWrite(&reader, position.Index)
+			}
 			e.Keys.addHash(HashKey(e.Writes[index].Key))
 		}
 		e.Keys.sortHashes()

@@ -267,7 +267,8 @@ func (c *modelCluster) executeRequest(request *command.Request) ([]byte, error) 
 	c.mutex.Unlock()
 	outcome := request.EvaluateEntry([]storage.Record{record}, clock.Interval{Earliest: now, Latest: now}, entryIndex)
 	for index, write := range outcome.Writes {
-		change := changestream.Change{Record: changestream.ConvertWrite(write)}
+		converted, _ := changestream.ConvertWrite(write) // The fixture writes only plain strings.
+		change := changestream.Change{Record: converted}
 		if outcome.ExpiredDeadlines != nil {
 			change.ExpiredAt = changestream.Time(outcome.ExpiredDeadlines[index])
 		}

@@ -26,6 +26,8 @@ var sampleMembers = []rangelog.Member{{Node: 1, Process: 7, GrantDuration: time.
 func FuzzDecodeEntry(f *testing.F) {
 	writes := []storage.Write{{Key: []byte("a"), Record: storage.Record{Value: []byte("b"), ExpiresAt: 5, Exists: true}}, {Key: []byte("c")}}
 	f.Add(rangelog.EncodeCommand(rangelog.RequestID{Origin: 9, Sequence: 2}, rangelog.Schedule{VisibleAt: 3e6, MaxWait: time.Second}, []byte("+OK\r\n"), writes))
+	writes[0].Encoding = 0x91
+	f.Add(rangelog.EncodeCommand(rangelog.RequestID{}, rangelog.Schedule{}, nil, writes))
 	f.Add(rangelog.EncodeRosterChange(sampleMembers))
 	f.Add(rangelog.EncodeVoterChange(2, []topology.NodeID{1, 2}))
 	f.Fuzz(func(t *testing.T, data []byte) {

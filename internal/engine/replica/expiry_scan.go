@@ -153,7 +153,7 @@ func (s *expiryScan) sampleInterval(result *expiryResult, after, until int64) er
 	deadlines := map[int64]bool{}
 	isFull := func() bool { return recordCount == deadlineSampleSize || onceCount == maxSampledOnceCount }
 	err := s.store.VisitExpiringKeys(result.replica.id, after, until, func(write *storage.Write) bool {
-		if command.IsOnceRecord(write.Value) {
+		if write.Encoding == storage.PlainString && command.IsOnceRecord(write.Value) {
 			onceCount++
 		} else {
 			recordCount, deadlines[write.ExpiresAt] = recordCount+1, true

@@ -121,6 +121,9 @@ func (e *evaluation) execute(o *operation) error {
 	if o.err != nil {
 		return o.err
 	}
+	if err := e.checkEncodings(o); err != nil {
+		return err
+	}
 	if o.once != nil {
 		return e.evaluateOnce(o)
 	}

@@ -217,5 +217,10 @@ func (s *Spec) CheckQueueable() error {
 // AppendReadReply appends the reply of a command that has FlagRead and keys, given the unexpired record of each
 // argument after the name. It allocates only to grow reply.
 func (s *Spec) AppendReadReply(reply []byte, protocol int, records []storage.Record, now clock.Interval) []byte {
+	for index := range records {
+		if err := s.checkEncoding(&records[index]); err != nil {
+			return AppendError(reply, err)
+		}
+	}
 	return s.read(reply, protocol, records, now)
 }

@@ -51,7 +51,7 @@ func computeDigest(record *storage.Record) uint64 {
 	if !record.Exists {
 		return 0
 	}
-	return xxh3.HashSeed(record.Value, uint64(record.ExpiresAt))>>1 | 1
+	return xxh3.HashSeed(record.Value, uint64(record.ExpiresAt))>>1 ^ uint64(record.Encoding)<<1 | 1
 }
 
 // readWatches appends the Version and the Digest of each record, and then each deadline, which earlier releases ignore.

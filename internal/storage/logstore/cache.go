@@ -12,6 +12,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 const (
@@ -125,24 +127,25 @@ func (c *recordCache) getItem(position uint64, address logAddress, size int) rec
 }
 
 // appendCached appends the value of the record at address, if it is cached and its key is keyBytes. It also returns
-// the record's version and expiry.
-func (c *recordCache) appendCached(buffer []byte, key fingerprint, keyBytes []byte, address logAddress, size int) (_ []byte, version uint64, expiresAt int64, isHit bool) {
+// the record's other fields.
+func (c *recordCache) appendCached(buffer []byte, key fingerprint, keyBytes []byte, address logAddress, size int) (_ []byte, version uint64, expiresAt int64, _ storage.Encoding, isHit bool) {
 	_, position := c.getBucket(key).findWord(key)
-	cached, valueStart := c.getItem(position, address, size), writeHeaderBytes+len(keyBytes)
-	if len(cached) < valueStart {
+	cached, keyEnd := c.getItem(position, address, size), writeHeaderBytes+len(keyBytes)
+	if len(cached) < keyEnd {
 		runtime.KeepAlive(c)
-		return buffer, 0, 0, false
+		return buffer, 0, 0, 0, false
 	}
 	body := cached.getBody()
 	version, expiresAt = binary.LittleEndian.Uint64(body), int64(binary.LittleEndian.Uint64(body[8:]))
-	isHit = int(binary.LittleEndian.Uint16(body[16:])) == len(keyBytes) && string(cached[writeHeaderBytes:valueStart]) == string(keyBytes)
-	extended := append(buffer, cached[valueStart:]...)
+	encoding, value, isValid := cached.decodeValue(keyEnd)
+	isHit = isValid && int(binary.LittleEndian.Uint16(body[16:])) == len(keyBytes) && string(cached[writeHeaderBytes:keyEnd]) == string(keyBytes)
+	extended := append(buffer, value...)
 	var fence atomic.Uint32
 	fence.Store(1) // Orders the loads above before the next one on processors that reorder loads.
 	if !isHit || logAddress(c.getAddress(position).Load()) != address || c.isEvicted(position, size) {
-		return buffer, 0, 0, false
+		return buffer, 0, 0, 0, false
 	}
-	return extended, version, expiresAt, true
+	return extended, version, expiresAt, encoding, true
 }
 
 // offerRecord is told of each miss, with the verified record. It never waits: it skips the record instead.

@@ -87,7 +87,7 @@ func (s *Store) getRecord(rangeID topology.RangeID, key, buffer []byte, waitsFor
 	if holder == nil {
 		return storage.Record{Version: version}, buffer, nil
 	}
-	buffer, version, expiresAt, isHit := s.cache.appendCached(growForLargeRecord(buffer, source.getSize()), keyFingerprint, key, holder.getAddress(source.getOffset()), source.getSize())
+	buffer, version, expiresAt, encoding, isHit := s.cache.appendCached(growForLargeRecord(buffer, source.getSize()), keyFingerprint, key, holder.getAddress(source.getOffset()), source.getSize())
 	if !isHit {
 		s.cache.missCount.Add(1)
 		var write storage.Write
@@ -99,9 +99,9 @@ func (s *Store) getRecord(rangeID topology.RangeID, key, buffer []byte, waitsFor
 			return storage.Record{}, buffer, s.recordFailure("read", fmt.Errorf("%w: the record at %v has another key", storage.ErrCorrupt, address))
 		}
 		s.cache.offerRecord(keyFingerprint, address, encoded)
-		buffer, version, expiresAt = append(buffer, write.Value...), write.Version, write.ExpiresAt
+		buffer, version, expiresAt, encoding = append(buffer, write.Value...), write.Version, write.ExpiresAt, write.Encoding
 	}
-	return storage.Record{Value: buffer[start:len(buffer):len(buffer)], Version: version, ExpiresAt: expiresAt, Exists: true}, buffer, nil
+	return storage.Record{Value: buffer[start:len(buffer):len(buffer)], Version: version, ExpiresAt: expiresAt, Exists: true, Encoding: encoding}, buffer, nil
 }
 
 // ScanKeys implements storage.Store. It reads the record of each key that it returns, and one more.

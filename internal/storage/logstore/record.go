@@ -48,6 +48,7 @@ const (
 	legacyHintKind                            // As hintKind. Release 15a9483 damages metadata when it replays this kind, and ignores the other.
 	summaryKind                               // The log addresses of its start[8] and end[8], then records as in hintKind.
 	hintKind                                  // The segment's size[8] and digest[8], then update and move records. It is the only record of a hint file.
+	encodedValueKind                          // As valueKind, with the storage.Encoding[1] between the key and the value.
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -113,6 +114,9 @@ func getWriteSize(write *storage.Write) int {
 	if !write.Exists {
 		return writeHeaderBytes + len(write.Key)
 	}
+	if write.Encoding != storage.PlainString {
+		return writeHeaderBytes + len(write.Key) + 1 + len(write.Value)
+	}
 	return writeHeaderBytes + len(write.Key) + len(write.Value)
 }
 
@@ -120,14 +124,34 @@ func appendWrite(buffer []byte, rangeID topology.RangeID, write *storage.Write) 
 	start, kind, stored := len(buffer), valueKind, write.Record
 	if !write.Exists {
 		kind, stored = tombstoneKind, storage.Record{Version: write.Version}
+	} else if write.Encoding != storage.PlainString {
+		kind = encodedValueKind
 	}
 	buffer = appendIntegers(beginRecord(buffer, kind, rangeID), stored.Version, uint64(stored.ExpiresAt))
-	buffer = append(append(binary.LittleEndian.AppendUint16(buffer, uint16(len(write.Key))), write.Key...), stored.Value...)
+	buffer = append(binary.LittleEndian.AppendUint16(buffer, uint16(len(write.Key))), write.Key...)
+	if kind == encodedValueKind {
+		buffer = append(buffer, byte(stored.Encoding))
+	}
+	buffer = append(buffer, stored.Value...)
 	finishRecord(buffer[start:])
 	return buffer
 }
 
-func (r record) isWrite() bool { return r.getKind() == valueKind || r.getKind() == tombstoneKind }
+func (r record) isWrite() bool {
+	return r.getKind() == valueKind || r.getKind() == encodedValueKind || r.getKind() == tombstoneKind
+}
+
+// decodeValue returns what follows the key, which ends at keyEnd. It accepts any bytes, because the cache may be overwriting r.
+func (r record) decodeValue(keyEnd int) (_ storage.Encoding, value []byte, isValid bool) {
+	switch {
+	case r.getKind() != encodedValueKind && keyEnd <= len(r):
+		return storage.PlainString, r[keyEnd:], true
+	case keyEnd < len(r):
+		return storage.Encoding(r[keyEnd]), r[keyEnd+1:], true
+	default:
+		return 0, nil, false
+	}
+}
 
 // verifyWrite is decodeWrite for the unverified bytes at source, a location in the index of rangeID.
 func (r record) verifyWrite(rangeID topology.RangeID, source location, write *storage.Write) error {
@@ -147,13 +171,14 @@ func (r record) decodeWrite(write *storage.Write) error {
 	}
 	body := r.getBody()
 	keyEnd := writeHeaderBytes + int(binary.LittleEndian.Uint16(body[16:]))
-	if keyEnd > len(r) {
+	encoding, value, isValid := r.decodeValue(keyEnd)
+	if !isValid {
 		return r.newFormatError("as long as its key")
 	}
-	write.Key, write.Value, write.Exists = r[writeHeaderBytes:keyEnd], nil, r.getKind() == valueKind
+	write.Key, write.Value, write.Exists, write.Encoding = r[writeHeaderBytes:keyEnd], nil, r.getKind() != tombstoneKind, encoding
 	write.Version, write.ExpiresAt = binary.LittleEndian.Uint64(body), int64(binary.LittleEndian.Uint64(body[8:]))
 	if write.Exists {
-		write.Value = r[keyEnd:]
+		write.Value = value
 	}
 	return nil
 }

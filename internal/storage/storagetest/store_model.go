@@ -19,10 +19,11 @@ type modelRecord struct {
 	version   uint64
 	expiresAt int64
 	exists    bool
+	encoding  storage.Encoding
 }
 
 func convertRecord(record storage.Record) modelRecord {
-	return modelRecord{string(record.Value), record.Version, record.ExpiresAt, record.Exists}
+	return modelRecord{string(record.Value), record.Version, record.ExpiresAt, record.Exists, record.Encoding}
 }
 
 type modelRange struct {
@@ -68,6 +69,7 @@ func (m *storeModel) generateUpdate(random *rand.Rand, version uint64) storage.U
 		key, record := getModelKey(rangeIndex, random.IntN(modelKeyCount)), storage.Record{Version: version}
 		if random.IntN(3) > 0 {
 			record.Exists, record.Value, record.ExpiresAt = true, generateBytes(random), max(0, random.Int64N(20)-10)
+			record.Encoding = storage.Encoding(version % 2 * version)
 		}
 		state.records[key] = convertRecord(record)
 		update.Writes = append(update.Writes, storage.Write{Key: []byte(key), Record: record})

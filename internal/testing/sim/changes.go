@@ -233,7 +233,8 @@ func (r *changeReader) readSnapshot(opened replica.Snapshot, proof changeserver.
 	for write, isValid, err := opened.Cursor.Next(); isValid || err != nil; write, isValid, err = opened.Cursor.Next() {
 		if r.requireNoError(err); r.keysByName[string(write.Key)] != nil {
 			write.Value = slices.Clone(write.Value)
-			records[string(write.Key)] = changeserver.ConvertSnapshotWrite(opened, write)
+			records[string(write.Key)], err = changeserver.ConvertSnapshotWrite(opened, write)
+			r.requireNoError(err)
 		}
 	}
 	for _, key := range r.listKeys() {
