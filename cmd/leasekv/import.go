@@ -27,7 +27,7 @@ type bulkWriteFlags struct {
 }
 
 type importCommand struct {
-	Source string `arg:"" help:"CSV or JSON Lines file, - for standard input, or redis[s]://[USER[:PASSWORD]@]HOST[:PORT][/DATABASE]. The password defaults to REDISCLI_AUTH."`
+	Source string `arg:"" accepts-password:"" help:"CSV or JSON Lines file, - for standard input, or redis[s]://[USER[:PASSWORD]@]HOST[:PORT][/DATABASE]. The password defaults to REDISCLI_AUTH."`
 	bulkWriteFlags
 	Overwrites     bool   `name:"overwrite" help:"Replace keys that exist."`
 	CheckpointPath string `name:"checkpoint-file" placeholder:"FILE" help:"Record the progress here, and resume from it. A complete import deletes it."`
@@ -46,7 +46,7 @@ func (c *importCommand) Run(ctx context.Context, output io.Writer) error {
 	job := &importer.Job{Overwrites: c.Overwrites, ReportRejection: func(rejection importer.Rejection) {
 		fmt.Fprintln(os.Stderr, "rejected", rejection)
 	}}
-	if importer.IsRedisURL(c.Source) {
+	if importer.IsURL(c.Source) {
 		job.Source, err = c.openRedisSource()
 	} else {
 		job.Source, err = c.openFileSource(ctx)

@@ -67,9 +67,9 @@ func newParser(ctx context.Context, output io.Writer) *kong.Kong {
 }
 
 func runCommand(parser *kong.Kong, arguments []string) error {
-	command, err := parser.Parse(escapeNegativeNumber(arguments))
+	command, err := parseArguments(parser, escapeNegativeNumber(arguments))
 	if err != nil {
 		return err
 	}
-	return command.Run()
+	return redactCommandError(arguments, command.Run())
 }

@@ -46,7 +46,7 @@ func (c *serveCommand) Run(ctx context.Context) error {
 		handler = slog.NewJSONHandler(logWriter, handlerOptions)
 	}
 	slog.SetDefault(slog.New(handler).With("node", c.Name))
-	err := c.runNode(ctx, logWriter)
+	err := redactCommandError(os.Args, c.runNode(ctx, logWriter))
 	switch {
 	case err == nil:
 		return nil

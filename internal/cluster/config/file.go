@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -127,10 +128,16 @@ func (f *File) decode(content []byte) error {
 	return err
 }
 
+// passwordLinePattern matches the line of a password file, a URL with credentials, and the assignment of a password.
+var passwordLinePattern = regexp.MustCompile(`(?i)^[^=\[]*=*$|@|pass|secret`)
+
 func quoteLine(content []byte, err *toml.DecodeError) string {
 	lineNumber, _ := err.Position()
 	lines := bytes.Split(content, []byte("\n"))
 	line := bytes.TrimSpace(lines[min(max(lineNumber, 1), len(lines))-1])
+	if passwordLinePattern.Match(line) {
+		return fmt.Sprint("line ", lineNumber)
+	}
 	return fmt.Sprintf("line %d (%.120s)", lineNumber, bytes.ReplaceAll(line, []byte("\r"), []byte(`\r`)))
 }
 

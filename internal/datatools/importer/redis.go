@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -27,17 +26,10 @@ type RedisSource struct {
 	reportWarning func(message string)
 }
 
-// IsRedisURL reports whether source names a server instead of a file.
-func IsRedisURL(source string) bool {
-	return strings.HasPrefix(source, "redis://") || strings.HasPrefix(source, "rediss://")
-}
-
 // NewRedisSource uses defaultPassword if sourceURL has none, and the system's CAs if roots is nil.
 func NewRedisSource(sourceURL, defaultPassword string, roots *x509.CertPool, reportWarning func(message string)) (*RedisSource, error) {
-	options, err := redis.ParseURL(sourceURL)
-	if _, isMalformed := errors.AsType[*url.Error](err); isMalformed { // Its text has the password.
-		return nil, errors.New("the source is not a URL of the form redis[s]://[USER:PASSWORD@]HOST[:PORT][/DATABASE]")
-	} else if err != nil {
+	options, err := parseRedisURL(sourceURL)
+	if err != nil {
 		return nil, err
 	}
 	options.Password, options.Protocol = cmp.Or(options.Password, defaultPassword), 2
@@ -134,6 +126,10 @@ func (s *RedisSource) readBatches(ctx context.Context, checkpoint *Checkpoint, a
 }
 
 func newSourceError(address string, err error) error {
+	// A server that does not know AUTH echoes the password.
+	if message, _, hasArguments := strings.Cut(err.Error(), ", with args beginning with"); hasArguments {
+		err = errors.New(message)
+	}
 	return fmt.Errorf("read the source %s: %w", address, err)
 }
 

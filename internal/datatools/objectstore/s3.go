@@ -61,7 +61,7 @@ func getEndpoint(region string) (*url.URL, error) {
 	text = cmp.Or(text, "https://s3."+region+".amazonaws.com")
 	endpoint, err := url.Parse(text)
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
-		return nil, fmt.Errorf("the S3 endpoint is %q, expected http[s]://HOST[:PORT]", text)
+		return nil, errors.New("the S3 endpoint from AWS_ENDPOINT_URL_S3, AWS_ENDPOINT_URL or the region is invalid, expected http[s]://HOST[:PORT]") // text may have a password.
 	}
 	return endpoint, nil
 }
