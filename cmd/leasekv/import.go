@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/redis/go-redis/v9/logging"
@@ -27,12 +29,14 @@ type bulkWriteFlags struct {
 }
 
 type importCommand struct {
-	Source string `arg:"" accepts-password:"" help:"CSV or JSON Lines file, - for standard input, or redis[s]://[USER[:PASSWORD]@]HOST[:PORT][/DATABASE]. The password defaults to REDISCLI_AUTH."`
+	Sources []string `arg:"" name:"source" sep:"none" accepts-password:"" help:"CSV or JSON Lines files, - for standard input, or one redis[s]:// or valkey[s]://[USER[:PASSWORD]@]HOST[:PORT][/DATABASE]. The password defaults to REDISCLI_AUTH."`
 	bulkWriteFlags
-	Overwrites     bool   `name:"overwrite" help:"Replace keys that exist."`
-	CheckpointPath string `name:"checkpoint-file" placeholder:"FILE" help:"Record the progress here, and resume from it. A complete import deletes it."`
-	Encoding       string `placeholder:"NAME" help:"Encoding of a file without a byte order mark, such as windows-1252 (default: UTF-8)."`
-	SourceCAPath   string `name:"source-ca" placeholder:"FILE" help:"CA certificates of a rediss:// source (default: the system's)."`
+	Overwrites     bool                      `name:"overwrite" help:"Replace keys that exist."`
+	CheckpointPath string                    `name:"checkpoint-file" placeholder:"FILE" help:"Record the progress here, and resume from it. A complete import deletes it."`
+	Encoding       string                    `placeholder:"NAME" help:"Encoding of a file without a byte order mark, such as windows-1252 (default: UTF-8)."`
+	ExtraHeaders   *importer.ExtraHeaderMode `enum:"header,row" placeholder:"header|row" help:"How to read a CSV line below the first header that has the form of a header (default: refuse the file)."`
+	Padding        *importer.PaddingMode     `enum:"trim,keep" placeholder:"trim|keep" help:"What to do with white space around an unquoted CSV value (default: refuse the file)."`
+	SourceCAPath   string                    `name:"source-ca" placeholder:"FILE" help:"CA certificates of a rediss:// source (default: the system's)."`
 	resultFlags
 }
 
@@ -46,13 +50,15 @@ func (c *importCommand) Run(ctx context.Context, output io.Writer) error {
 	job := &importer.Job{Overwrites: c.Overwrites, ReportRejection: func(rejection importer.Rejection) {
 		fmt.Fprintln(os.Stderr, "rejected", rejection)
 	}}
-	if importer.IsURL(c.Source) {
+	if slices.ContainsFunc(c.Sources, importer.IsURL) {
 		job.Source, err = c.openRedisSource()
 	} else {
-		job.Source, err = c.openFileSource(ctx)
+		files := new(importer.FileSource)
+		defer files.Close()
+		job.Source, err = runWithProgress(func() string { return "checking the input" }, func() (importer.Source, error) { return files, c.addFiles(ctx, files) })
 	}
 	if err != nil {
-		return err
+		return fmt.Errorf("nothing was written: %w", err)
 	}
 	if err := c.openHistory(ctx, options, job); err != nil {
 		return err
@@ -96,30 +102,60 @@ func (c *importCommand) openHistory(ctx context.Context, options changestream.Op
 	return err
 }
 
-// openFileSource reads through a pipe, so that the end of ctx interrupts a read of standard input.
-func (c *importCommand) openFileSource(ctx context.Context) (_ importer.Source, err error) {
-	reader, writer := io.Pipe()
-	source, file := &importer.FileSource{Input: reader, ReportWarning: printWarning}, os.Stdin
+func (c *importCommand) addFiles(ctx context.Context, source *importer.FileSource) (err error) {
+	source.FileOptions = importer.FileOptions{
+		ExtraHeaders: *cmp.Or(c.ExtraHeaders, new(importer.ExtraHeaderMode)), Padding: *cmp.Or(c.Padding, new(importer.PaddingMode)), ReportWarning: printWarning,
+	}
 	if c.Encoding != "" {
 		if source.Encoding, err = htmlindex.Get(c.Encoding); err != nil {
-			return nil, fmt.Errorf("--encoding is %q, expected a name such as windows-1252", c.Encoding)
+			return fmt.Errorf("--encoding is %q, expected a name such as windows-1252", c.Encoding)
 		}
 	}
-	if c.Source != "-" {
-		if file, err = os.Open(c.Source); err != nil {
+	if index := slices.Index(c.Sources, "-"); index >= 0 && slices.Contains(c.Sources[index+1:], "-") {
+		return errors.New("the source - occurs twice, but standard input can be read only once")
+	}
+	for _, path := range c.Sources {
+		content, err := openInput(ctx, path)
+		if err != nil {
+			return err
+		}
+		var name string
+		if len(c.Sources) > 1 {
+			name = path
+		}
+		if err := source.AddFile(ctx, name, content); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// openInput returns a reader that the end of ctx closes. Only that of a regular file is an io.Seeker. Any other input passes
+// through an io.Pipe, because closing standard input would not interrupt a read.
+func openInput(ctx context.Context, path string) (_ io.Reader, err error) {
+	file := os.Stdin
+	if path != "-" {
+		if file, err = os.Open(path); err != nil {
 			return nil, err
 		}
+		context.AfterFunc(ctx, func() { _ = file.Close() }) // The file is read-only.
 	}
+	if info, err := file.Stat(); err != nil || info.Mode().IsRegular() {
+		return file, err
+	}
+	reader, writer := io.Pipe()
 	context.AfterFunc(ctx, func() { writer.CloseWithError(context.Cause(ctx)) })
 	go func() {
-		defer file.Close()
 		_, err := io.Copy(writer, file)
 		writer.CloseWithError(err)
 	}()
-	return source, nil
+	return reader, nil
 }
 
 func (c *importCommand) openRedisSource() (importer.Source, error) {
+	if len(c.Sources) > 1 {
+		return nil, fmt.Errorf("there are %d sources, but a URL must be the only one", len(c.Sources))
+	}
 	logging.Disable() // The client returns the errors that it would log.
 	var roots *x509.CertPool
 	if c.SourceCAPath != "" {
@@ -131,5 +167,5 @@ func (c *importCommand) openRedisSource() (importer.Source, error) {
 			return nil, fmt.Errorf("--source-ca %s has no PEM certificate", c.SourceCAPath)
 		}
 	}
-	return importer.NewRedisSource(c.Source, os.Getenv("REDISCLI_AUTH"), roots, printWarning)
+	return importer.NewRedisSource(c.Sources[0], os.Getenv("REDISCLI_AUTH"), roots, printWarning)
 }

@@ -1,108 +1,135 @@
 package importer
 
 import (
+	"fmt"
+	"io"
+	"path/filepath"
 	"strings"
 	"testing"
+	"testing/iotest"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
+	"golang.org/x/text/encoding/charmap"
 )
 
-func TestAmbiguousHeaderFailsImport(t *testing.T) {
-	for _, text := range []string{
-		"key,value,matched_by,changed_field\ncard:1,frozen,key,value\ncard:2,frozen,pan,state\n",
-		"key,value,expires_at\nKey,Value,2090-01-01T00:00:00Z\na,1,2090-01-01T00:00:00Z\n",
-		"key,value\nvalue,key\na,1\n",
-		"key,value,note\nNote,value,key\na,1,n\n",
-		"key,value\nkey, value\na, 1\n",
-		"key,value,expires_at\ncard:1,key,value\na,1,2090-01-01T00:00:00Z\n",
-		"key,value,note\na,1,key,value,note\n", // The first file lacks its last line ending.
-	} {
+// requireRefusal imports text both as a file and as a pipe.
+func requireRefusal(t *testing.T, text string, lineNumber int, flag string) {
+	t.Helper()
+	for _, content := range []io.Reader{strings.NewReader(text), iotest.HalfReader(strings.NewReader(text))} {
 		var target testTarget
-		_, err := target.importText(t, text)
-		require.ErrorContains(t, err, "line 2 is either a row or a header", text)
-		require.Empty(t, target.records)
+		_, err := target.importFiles(t, content)
+		require.ErrorContains(t, err, fmt.Sprintf("line %d: ", lineNumber), text)
+		require.ErrorContains(t, err, flag, text)
+		require.Zero(t, target.writeCount)
 	}
 }
 
-func TestRowThatMayBeHeaderOfSameColumnsIsRejected(t *testing.T) {
-	for _, text := range []string{"key,value\nKey,Value\na,1\n", "key,value,note\nkey,value,comment\na,1,n\n"} {
-		var target testTarget
-		target.requireImport(t, text, Counts{Total: 2, Loaded: 1, Rejected: 1})
-		requirePrefixes(t, target.rejections, "line 2: the line is either a row or a header")
-		require.Equal(t, map[string]string{"a": "1"}, target.getValues())
+func requireValues(t *testing.T, options FileOptions, text string, expected map[string]string) {
+	t.Helper()
+	target := testTarget{options: options}
+	target.requireImport(t, text, Counts{Total: int64(len(expected)), Loaded: int64(len(expected))})
+	require.Equal(t, expected, target.getValues(), text)
+}
+
+var sampleValues = map[string]string{"a": "1", "b": "2"}
+
+func TestExtraHeaderNeedsFlag(t *testing.T) {
+	for text, lineNumber := range map[string]int{
+		"key,value\na,1\nkey,value\nb,2\n":                                  3,
+		"key,value\na,1\nKey,Value\nb,2\n":                                  3,
+		"key,value\na,1\nvalue,key\n2,b\n":                                  3,
+		"key,value\na,1\nkey, value\nb, 2\n":                                3,
+		"key,value\na,1\nkey,value,note\nb,2,n\n":                           3,
+		"key,value\na,1\n\"key\";\"value\"\nb;2\n":                          3,
+		"key,value,note\na,1,n\nNote,value,key\nn,2,b\n":                    3,
+		"Cards,\nkey,value\na,1\nkey,value\nb,2\n":                          4,
+		"key,value\r\n---,-----\r\na,1\r\nb,2\r\n\r\n(2 rows affected)\r\n": 2,
+		"key,value,expires_at\n---,-----,----------\na,1,\nb,2,\n":          2,
+		"key,id,value\n---,--,-----\na,7,1\nb,8,2\n":                        2,
+		"|key|value|\n|:---|---:|\n|a|1|\n|b|2|\n":                          2,
+		"sep=,\r\nkey,value\r\na,1\r\nsep=,\r\nkey,value\r\nb,2\r\n":        4,
+	} {
+		requireRefusal(t, text, lineNumber, "--extra-headers")
+		requireValues(t, FileOptions{ExtraHeaders: ReadAsHeader}, text, sampleValues)
+	}
+}
+
+func TestRowWithFormOfHeaderNeedsFlag(t *testing.T) {
+	for text, expected := range map[string]map[string]string{
+		"key,value,matched_by,changed_field\na,1,key,value\nb,2,pan,state\n": sampleValues,
+		"key,value\nvalue,key\na,1\n":                                        {"value": "key", "a": "1"},
+		"key,value\nkey,value\n":                                             {"key": "value"},
+		"key,value\n---,-----\nsep=,\n":                                      {"---": "-----", "sep=": ""},
+	} {
+		requireRefusal(t, text, 2, "--extra-headers")
+		requireValues(t, FileOptions{ExtraHeaders: ReadAsRow}, text, expected)
+	}
+	requireRefusal(t, "key,value,expires_at\ncard:1,key,value\na,1,2090-01-01T00:00:00Z\n", 2, "--extra-headers")
+	requireRefusal(t, "key,value,note\na,1,key,value,note\n", 2, "--extra-headers") // The first file lacks its last line ending.
+}
+
+func TestTitleOfConcatenatedFileIsNeverLoaded(t *testing.T) {
+	for _, title := range []string{"Limits,", "Limits,May", "card:2,2", "\ufeffLimits,", "# limits,May", "Limits,\n09/01/2027,10:15"} {
+		for _, rowCount := range []int{0, 1, 3 * maxBatchLength} {
+			above := "key,value\n" + formatRows(0, rowCount, "1") + title + "\n"
+			requireRefusal(t, above+"key,value\nb,2\n", strings.Count(above, "\n")+1, "separate arguments")
+		}
+	}
+}
+
+func TestPaddedValueNeedsFlag(t *testing.T) {
+	for _, text := range []string{
+		"key,value\na,1\nb,2 \n",
+		"key,value\na,1\nb,\t2\n",
+		"key,value\na,1\nb,2\u00a0\n",
+		"key,value   \r\na,1\r\nb,       2\r\n",
+		"key, value\na, 1\nb, 2 \n",
+		"key   ,value   ,note\na,1,n\nb     ,2       ,volé\n",
+		"key \tnote\tvalue \na\t\t1\nb   \t\t2     \n",
+		"key,value,\"Notes, internal\"\na,1,n\nb,  2,n\n",
+		"value |key\n1|a\n2     |b\n",
+		"key,note,value\na,n,1\nb,\"x\ny\", 2\n",
+	} {
+		requireRefusal(t, text, 3, "--padding")
+		requireValues(t, FileOptions{Padding: TrimPadding}, text, sampleValues)
+	}
+	requireValues(t, FileOptions{Padding: KeepPadding}, "key, value\na, 1\nb,2 \n", map[string]string{"a": " 1", "b": "2 "})
+}
+
+func TestQuotedSpacesAreData(t *testing.T) {
+	for _, text := range []string{"key,value\na,\" 1 \"\n", "key, value\na,  \" 1 \"\n", "key,value_base64\na,IDEg\n", "key,note,value\na, n ,\" 1 \"\n"} {
+		for _, padding := range []PaddingMode{"", TrimPadding} {
+			requireValues(t, FileOptions{Padding: padding}, text, map[string]string{"a": " 1 "})
+		}
 	}
 }
 
 func TestLinesWithoutDataAreSkippedWithWarning(t *testing.T) {
 	for _, text := range []string{
 		"key,value\r\na,1\r\nb,2\r\n\r\n(2 rows affected)\r\n",
-		"# exported 2027-01-01, by ops\nkey,value\na,1\nkey,value\nb,2\n",
-		"Cards,\nkey,value\na,1\nkey,value\nb,2\n",
+		"# exported 2027-01-01, by ops\nkey,value\na,1\nb,2\n",
+		"Cards,\nExported,May\nkey,value\na,1\nb,2\n",
 		"key|value\na|1\nb|2\n(2 rows)\n",
-		"key,value\na,1\nkey,value\nb,2\n",
-		"key,value\na,1\nkey,value,note\nb,2,n\n",
 		"key,value\r\na,1\r\n\ufeffid,value,key\r\n7,2,b\r\n",
 		"key,value\r\na,1\r\n\ufeffvalue,key\r\n2,b\r\n",
 	} {
 		var target testTarget
 		target.requireImport(t, text, Counts{Total: 2, Loaded: 2})
-		require.Equal(t, map[string]string{"a": "1", "b": "2"}, target.getValues(), text)
+		require.Equal(t, sampleValues, target.getValues(), text)
 		require.NotEmpty(t, target.warnings, text)
 	}
 }
 
 func TestRowThatOnlyResemblesLayoutIsLoaded(t *testing.T) {
 	for text, expected := range map[string]map[string]string{
-		"key,value\n-,---\n---,-----\n":               {"-": "---", "---": "-----"},
-		"key,value\n---,\n(2 rows),1\n":               {"---": "", "(2 rows)": "1"},
-		"key,value\n\"---\",-----\n\"sep=\",\n":       {"---": "-----", "sep=": ""},
-		"value,key\n\"sep=;\nname;limit\n\",a\n":      {"a": "sep=;\nname;limit\n"},
-		"key,value \na,\"1 \"\nb, 2\n":                {"a": "1 ", "b": " 2"},
-		"key,value\na,\nkey,value\n#b,2\nkey,value\n": {"a": "", "#b": "2"},
+		"key,value\n-,---\n---,-----\n":          {"-": "---", "---": "-----"},
+		"key,value\n---,\n(2 rows),1\n":          {"---": "", "(2 rows)": "1"},
+		"key,value\n\"---\",-----\n\"sep=\",\n":  {"---": "-----", "sep=": ""},
+		"value,key\n\"sep=;\nname;limit\n\",a\n": {"a": "sep=;\nname;limit\n"},
+		"key,value\nkey,1\nNew York,\n#b,2\n":    {"key": "1", "New York": "", "#b": "2"},
 	} {
-		var target testTarget
-		target.requireImport(t, text, Counts{Total: int64(len(expected)), Loaded: int64(len(expected))})
-		require.Equal(t, expected, target.getValues())
+		requireValues(t, FileOptions{}, text, expected)
 	}
-}
-
-func TestRowThatMayBeLayoutIsRejected(t *testing.T) {
-	for text, expected := range map[string]string{
-		"key,value\r\n---,-----\r\na,1\r\nb,2\r\n\r\n(2 rows affected)\r\n": "line 2: the line is either a row or the underline",
-		"key,value,expires_at\n---,-----,----------\na,1,\nb,2,\n":          "line 2: the line is either a row or the underline",
-		"key,id,value\n---,--,-----\na,7,1\nb,8,2\n":                        "line 2: the line is either a row or the underline",
-		"|key|value|\n|:---|---:|\n|a|1|\n|b|2|\n":                          "line 2: the line is either a row or the underline",
-		"sep=,\r\nkey,value\r\na,1\r\nsep=,\r\nkey,value\r\nb,2\r\n":        "line 4: the line is either a row or Excel's",
-		"Cards\n,\nkey,value\na,1\nLimits\n,\nkey,value\nb,2\n":             "line 5: the row has 1 fields",
-	} {
-		var target testTarget
-		target.requireImport(t, text, Counts{Total: 3, Loaded: 2, Rejected: 1})
-		requirePrefixes(t, target.rejections, expected)
-		require.Equal(t, map[string]string{"a": "1", "b": "2"}, target.getValues())
-	}
-}
-
-func TestPaddedValueOfFixedWidthColumnIsRejected(t *testing.T) {
-	var target testTarget
-	target.requireImport(t, "key,value\n---,-----\nabc,found\ndef,lost \nghi,   17\n", Counts{Total: 4, Loaded: 1, Rejected: 3})
-	requirePrefixes(t, target.rejections, "line 2: ", `line 4: value "lost " may be padded`, `line 5: value "   17" may be padded`)
-}
-
-func TestTitleRowOfConcatenatedFileIsNotLoadedSilently(t *testing.T) {
-	for _, text := range []string{"Cards,\nkey,value\na,1\nLimits,\n,\nkey,value\nb,2\n", "# cards, May\nkey,value\na,1\n# limits, May\nkey,value\nb,2\n"} {
-		_, err := new(testTarget).importText(t, text)
-		require.ErrorContains(t, err, "line 4 is either a row or the title of the next header")
-	}
-}
-
-func TestTitleOfSeveralRowsIsNotLoadedSilently(t *testing.T) {
-	const header = "Cards,\nExported,May\nkey,value\n"
-	_, err := new(testTarget).importText(t, header+"a,1\n"+header+"b,2\n")
-	require.ErrorContains(t, err, "line 5 is either a row or the title of the next header")
-	new(testTarget).requireImport(t, header+"a,\nb,2\nc,3\nkey,value\nd,4\n", Counts{Total: 4, Loaded: 4})
 }
 
 func TestExpiryTimesOfSQLServer(t *testing.T) {
@@ -112,81 +139,46 @@ func TestExpiryTimesOfSQLServer(t *testing.T) {
 	require.Equal(t, newRecord("2", 4102444800000), target.records["b"])
 }
 
-func TestTitleAboveOnlyALaterHeaderStopsImport(t *testing.T) {
-	for _, title := range []string{
-		"Limits,", "limits,\n,", "Sheet2,", "Limits:,", `"Limits, May 2027",""`, "# limits, May", "#limits,May", "限度額,",
-		"Spending limits,\nExported,2027-01-01\nOwner,\n",
-	} {
-		var target testTarget
-		_, err := target.importText(t, "key,value\ncard:1,1\n"+title+"\nkey,value\ncard:2,2\n")
-		require.ErrorContains(t, err, "line 3 is either a row or the title of the next header;", title)
-		require.Empty(t, target.records)
-	}
+func TestPipeIsDecodedOnce(t *testing.T) {
+	target := testTarget{options: FileOptions{Encoding: charmap.Windows1252}}
+	counts, err := target.importFiles(t, iotest.HalfReader(strings.NewReader("Cards\nkey,value\n"+formatRows(0, 20_000, "Zo\xeb"))))
+	require.NoError(t, err)
+	require.Equal(t, Counts{Total: 20_000, Loaded: 20_000}, counts)
+	require.Equal(t, newRecord("Zoë", 0), target.records["k19999"])
+	require.Len(t, target.warnings, 1)
 }
 
-func TestTitleInEarlierBatchIsReportedAsLoaded(t *testing.T) {
-	_, err := new(testTarget).importText(t, "key,value\n"+formatRows(0, maxBatchLength-1, "1")+"Limits,\nkey,value\n")
-	require.ErrorContains(t, err, "the title of the next header, and may have been loaded")
-}
-
-func TestEmptyValueAboveLaterHeaderIsLoaded(t *testing.T) {
-	for _, rows := range []string{
-		"card:1,1\ntoken:abc,\n", "xK3f,\nAb4q,\nabcq,\n", "xK3f,1\nrPTUHoWZ,\n", "card:1,1\n4111111111111111,\n", "Alice,\nBob,\n", "New York,1\nSan Jose,\n",
-		"card:1,1\nann@example.com,\n", "card:1,1\nMaintenance,\ncard:2,2\n", "card:1,1\na,\nb,1\nc,1\nd,1\ne,1\nf,\n",
-		"merchant:1,a\nmerchant:Cafe 21,\n", "merchant:1,a\nmerchant:2,\n\"merchant:corner shop\",\"\"\n",
-	} {
-		rowCount := int64(strings.Count(rows, "\n") + 1)
-		new(testTarget).requireImport(t, "key,value\n"+rows+"key,value\nLast row,\n", Counts{Total: rowCount, Loaded: rowCount})
-	}
-}
-
-func TestRowThatMayBeTitleCausesWarning(t *testing.T) {
+func TestEachFileHasItsOwnFormat(t *testing.T) {
 	var target testTarget
-	target.requireImport(t, "key,value\nAlice,1\nBob,\nkey,value\n", Counts{Total: 2, Loaded: 2})
-	requirePrefixes(t, target.warnings, "line 3 is read as a row", "line 4 is read as the header")
+	counts, err := target.importFiles(t, strings.NewReader("Cards,\nkey,value\na,1"), strings.NewReader(""),
+		strings.NewReader("Limits;May\nvalue;key\n2;b\n3;\n"), strings.NewReader(`{"key":"a","value":"later"}`))
+	require.NoError(t, err)
+	require.Equal(t, Counts{Total: 4, Loaded: 2, Skipped: 1, Rejected: 1}, counts)
+	require.Equal(t, sampleValues, target.getValues())
+	require.Equal(t, []string{`"file2": line 4: key is empty`}, target.rejections)
+	requirePrefixes(t, target.warnings, `"file0": the text above`, `"file1": the input is empty`, `"file2": the text above`)
+
+	target = testTarget{}
+	_, err = target.importFiles(t, strings.NewReader("key,value\na,1\n"), strings.NewReader("key,value\nb,2 \n"))
+	require.ErrorContains(t, err, `"file1": line 2: `)
+	require.Zero(t, target.writeCount)
 }
 
-func TestTitleThatResemblesTheRowsIsNotLoaded(t *testing.T) {
-	for _, rows := range []string{"Alice,1\nLimits,\n", "card:1,1\nLimits,May\n", "card:1,1\nLimits,\n09/01/2027,10:15\n"} {
-		var target testTarget
-		_, _ = target.importText(t, "key,value\n"+rows+"key,value\nb,2\n") // A refusal would be correct.
-		assert.NotContains(knownissue.ExpectFailure(t, "csv-title-resembles-row"), target.records, "Limits")
-	}
-}
-
-func TestPaddingThatResemblesDataIsNotLoaded(t *testing.T) {
-	for _, text := range []string{
-		"key   ,value   ,expires_at\ncard:3,volé   ,\n",    // The width is in bytes.
-		"key,value   \ncard:3,lost    \ncard:4,stolen  \n", // Only the value column has a fixed width.
-	} {
-		var target testTarget
-		_, _ = target.importText(t, text) // A refusal would be correct.
-		assert.NotContains(knownissue.ExpectFailure(t, "csv-title-resembles-row"), target.getValues()["card:3"], " ")
-	}
-}
-
-func TestPaddedValueWithoutUnderlineIsRejected(t *testing.T) {
-	for _, text := range []string{
-		"key,value\nabc,found\ndef,lost \n",
-		"key   ,value   \r\ncard:1,verified\r\ncard:2,      17\r\n",
-		"key   ,value\ncard:1,verified\ncard:2,      17\n", // An editor has removed the trailing spaces.
-		"key   \tvalue \tnote\ncard:1\tfrozen\tn\ncard:2\tvolé  \tn\n",
-		"value |key\nfrozen|card:1\n      |card:2\n",
-	} {
-		var target testTarget
-		target.requireImport(t, text, Counts{Total: 2, Loaded: 1, Rejected: 1})
-		require.Regexp(t, `^line 3: value ".*" may be padded`, target.rejections[0])
-	}
-}
-
-func TestSpacesOutsideFixedWidthColumnsAreLoaded(t *testing.T) {
-	for _, text := range []string{
-		"key,value\na,1\nabc,lost \n", "key,value\nabc,\"lost \"\n", "key,value  \nabc,\"lost \"\n", "key ,value\nabc,lost \n",
-		"key,value_base64\nabc,bG9zdCA=\n",
-	} {
-		var target testTarget
-		_, err := target.importText(t, text)
+func TestCheckpointCoversSeveralFiles(t *testing.T) {
+	path, target := filepath.Join(t.TempDir(), "checkpoint"), testTarget{failingWriteCount: 1700}
+	first, second := "key,value\n"+formatRows(0, 1500, "1"), "key,value\n"+formatRows(1500, 1500, "2")
+	resumeImport := func(first, second string) (_ Counts, err error) {
+		target.checkpoint, err = OpenCheckpoint(t.Context(), path, &target.history, false)
 		require.NoError(t, err)
-		require.Equal(t, "lost ", target.getValues()["abc"], text)
+		target.writeCount = 0
+		return target.importFiles(t, strings.NewReader(first), strings.NewReader(second))
 	}
+	_, err := resumeImport(first, second)
+	require.ErrorIs(t, err, errInjected)
+	_, err = resumeImport(second, first)
+	require.ErrorIs(t, err, errChangedInput)
+	_, err = resumeImport(first, second)
+	require.NoError(t, err)
+	require.Equal(t, 1500, target.writeCount)
+	require.Len(t, target.records, 3000)
 }

@@ -1,20 +1,13 @@
 package importer
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"strings"
-	"unicode/utf8"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/leasekv/leasekv/internal/base/wire"
 )
@@ -31,12 +24,53 @@ var (
 	errUndecodable   = errors.New("the text is invalid in the file's encoding, or has the replacement character U+FFFD; save the file as UTF-8")
 )
 
-// FileSource reads CSV or JSON Lines text.
-type FileSource struct {
-	Input io.Reader
+// FileOptions apply to all files of an import.
+type FileOptions struct {
 	// Encoding applies to text without a byte order mark. Nil stands for UTF-8.
 	Encoding      encoding.Encoding
+	ExtraHeaders  ExtraHeaderMode
+	Padding       PaddingMode
 	ReportWarning func(message string)
+}
+
+// FileSource reads CSV and JSON Lines files, in the order of the calls of AddFile. The caller must close it.
+type FileSource struct {
+	FileOptions
+	files []*inputFile
+}
+
+// AddFile returns an error if content is unusable or ambiguous. Unless name is empty, it precedes the messages about the file.
+func (s *FileSource) AddFile(ctx context.Context, name string, content io.Reader) error {
+	file := &inputFile{name: name, options: s.FileOptions}
+	s.files = append(s.files, file)
+	return file.wrapError(file.checkContent(ctx, content))
+}
+
+// Close frees the temporary files.
+func (s *FileSource) Close() (err error) {
+	for _, file := range s.files {
+		if file.spool != nil {
+			err = errors.Join(err, file.spool.Close())
+		}
+	}
+	return err
+}
+
+// openReader returns the batches of all files. No batch spans two.
+func (s *FileSource) openReader() itemReader {
+	remaining := s.files
+	return func() ([]item, error) {
+		for len(remaining) > 0 {
+			items, err := remaining[0].readItems()
+			if !errors.Is(err, io.EOF) {
+				return items, remaining[0].wrapError(err)
+			}
+			if remaining = remaining[1:]; len(items) > 0 {
+				return items, nil
+			}
+		}
+		return nil, io.EOF
+	}
 }
 
 // itemReader returns the next batch of a file. The last one comes with an error, which is io.EOF at the end of the file.
@@ -44,10 +78,9 @@ type itemReader func() ([]item, error)
 
 // A position is the count and the hash of the records before it, so a resumed run detects any change of those. It
 // compares each batch that an earlier run started, before it writes a record of that batch.
-func (s *FileSource) readBatches(ctx context.Context, checkpoint *Checkpoint, addBatch func(batch) error) error {
+func (s *FileSource) readBatches(ctx context.Context, checkpoint *Checkpoint, addBatch func(batch) error) (err error) {
 	resumePosition, startedPositions := checkpoint.getPositions()
-	text, isDecoded := s.decodeInput()
-	readItems, err := s.openReader(text)
+	readItems := s.openReader()
 	var hash xxh3.Hasher
 	var itemCount int
 	var encoded []byte
@@ -60,10 +93,7 @@ func (s *FileSource) readBatches(ctx context.Context, checkpoint *Checkpoint, ad
 		if items, err = readItems(); len(items) == 0 || err != nil && !errors.Is(err, io.EOF) {
 			break
 		}
-		for index, next := range items {
-			if isDecoded && (hasReplacementCharacter(next.Key) || hasReplacementCharacter(next.Value)) {
-				items[index].err = errUndecodable
-			}
+		for _, next := range items {
 			encoded = wire.AppendUvarints(wire.AppendBytes(wire.AppendBytes(encoded[:0], next.Key), next.Value), uint64(next.ExpiresAt))
 			_, _ = hash.Write(encoded) // A Hasher never fails.
 		}
@@ -95,66 +125,4 @@ func (s *FileSource) readBatches(ctx context.Context, checkpoint *Checkpoint, ad
 		return errChangedInput
 	}
 	return nil
-}
-
-func hasReplacementCharacter(content []byte) bool {
-	return bytes.Contains(content, []byte(string(utf8.RuneError))) && utf8.Valid(content) // Other content was Base64.
-}
-
-// decodeInput also reports whether a decoder applies, which turns invalid input into U+FFFD.
-func (s *FileSource) decodeInput() (_ *bufio.Reader, isDecoded bool) {
-	var decoder transform.Transformer = transform.Nop
-	if isDecoded = s.Encoding != nil && s.Encoding != unicode.UTF8; isDecoded {
-		decoder = s.Encoding.NewDecoder()
-	}
-	input := bufio.NewReader(s.Input)
-	mark, _ := input.Peek(2) // The next read fails again.
-	text := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(decoder)), readBufferSize)
-	return text, isDecoded || string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff"
-}
-
-// openReader selects the format by the first line that is a JSON object or a CSV header.
-func (s *FileSource) openReader(text *bufio.Reader) (itemReader, error) {
-	prefix, err := text.Peek(readBufferSize)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	terminators := "\n"
-	if index := bytes.IndexAny(prefix, "\r\n"); index >= 0 && isBareCarriageReturn(prefix[index:]) {
-		terminators = "\r\n"
-	}
-	jsonReader := &jsonLinesReader{text: text, reportWarning: s.ReportWarning, ignoredNames: map[string]bool{}}
-	var skippedSize int
-	prefixLines := strings.SplitAfter(string(prefix), terminators[:1])
-	for index, line := range prefixLines {
-		if header := parseHeader(strings.TrimRight(line, "\r\n")); header != nil {
-			lines := newLineReader(text, terminators)
-			reader := &csvReader{headerLineNumber: int64(index + 1), lines: lines, fields: newFieldReader(lines, header.delimiter, false), reportWarning: s.ReportWarning}
-			reader.hasTitle = slices.ContainsFunc(prefixLines[:index], header.mayBeTitle)
-			if err := reader.setHeader(header, reader.headerLineNumber); err != nil {
-				return nil, err
-			}
-			if index > 0 {
-				s.ReportWarning(fmt.Sprintf("the text above the header in line %d is ignored", index+1))
-			}
-			_, err := text.Discard(skippedSize + len(line))
-			return reader.readItems, err
-		}
-		if jsonObjectPattern.MatchString(line) {
-			return jsonReader.readItems, nil
-		}
-		skippedSize += len(line)
-	}
-	if len(bytes.TrimSpace(prefix)) == 0 {
-		if err != nil {
-			s.ReportWarning("the input is empty")
-		}
-		return jsonReader.readItems, nil
-	}
-	return nil, fmt.Errorf("the input starts with %.60q, expected a JSON object on each line, or CSV with a header that has the columns key and value", prefix)
-}
-
-func isBareCarriageReturn(text []byte) bool {
-	rest := bytes.TrimLeft(text, "\r")
-	return len(rest) > 0 && rest[0] != '\n'
 }

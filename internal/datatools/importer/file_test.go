@@ -34,10 +34,8 @@ func TestCSVIsStoredUnchangedOrRejected(t *testing.T) {
 		"line endings in quotes":  {"key,value\na,\"1\r\n2\n3\r4\r\r\n\ufeff\n\"\n", map[string]string{"a": "1\r\n2\n3\r4\r\r\n\ufeff\n"}, 0},
 		"the same, Macintosh":     {"key,value\ra,\"1\r\n2\n3\r4\"\rb,2\r", map[string]string{"a": "1\r\n2\n3\r4", "b": "2"}, 0},
 		"doubled carriage return": {"key,value\r\r\na,1\r\r\nb,\"2\"\r\r\n", map[string]string{"a": "1", "b": "2"}, 0},
-		"comma in a title":        {"key,value,\"Notes, internal\"\na,  1,n\n", map[string]string{"a": "  1"}, 0},
 		"two byte order marks":    {"\ufeffkey,value\r\na,1\r\n\ufeff\"key\",\"value\"\r\nb,2\r\n", map[string]string{"a": "1", "b": "2"}, 0},
 		"two column orders":       {"key,value\na,1\n\ufeffValue,Key\n2,b\n", map[string]string{"a": "1", "b": "2"}, 0},
-		"two delimiters":          {"key,value\na,1\n\"key\";\"value\"\nb;2,5\n", map[string]string{"a": "1", "b": "2,5"}, 0},
 		"lower-case exponent":     {"key,value\n4.11111e+15,1\n", map[string]string{}, 1},
 		"truncated UTF-16":        {"\xff\xfe" + strings.Join(strings.Split("key,value\na,1\nb,22", ""), "\x00"), map[string]string{"a": "1"}, 1},
 		"U+FFFD in UTF-8":         {"\ufeffkey,value\na,\ufffd\n", map[string]string{"a": "\ufffd"}, 0},
@@ -80,7 +78,7 @@ func (c *testTarget) resumeImport(t *testing.T, path string, input io.Reader) (_
 		return Counts{}, err
 	}
 	c.writeCount = 0
-	return c.importSource(t, &FileSource{Input: input})
+	return c.importFiles(t, input)
 }
 
 func TestCheckpointRefusesChangeOfPartlyLoadedBatch(t *testing.T) {
@@ -109,7 +107,7 @@ func FuzzCSVRoundTrip(f *testing.F) {
 				expected[row[0]] = row[1]
 			}
 		}
-		var target testTarget
+		target := testTarget{options: FileOptions{Padding: KeepPadding, ExtraHeaders: ReadAsRow}}
 		_, err := target.importText(t, text)
 		require.NoError(t, err)
 		require.Equal(t, expected, target.getValues())

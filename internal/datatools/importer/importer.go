@@ -30,8 +30,9 @@ const (
 // item is one record of a source. One that does not exist was deleted while the source was read.
 type item struct {
 	changestream.Record
-	line int64 // Zero unless the source is a file.
-	err  error // The cause of its rejection.
+	fileName string // Empty unless the source has several files.
+	line     int64  // Zero unless the source is a file.
+	err      error  // The cause of its rejection.
 	// ttlMilliseconds replaces ExpiresAt if the source has only relative times, so that the local clock has no effect.
 	ttlMilliseconds int64
 	ttlReadAt       time.Time // The monotonic time from which ttlMilliseconds counts.
@@ -74,6 +75,7 @@ func (c Counts) String() string {
 
 // Rejection is a record that cannot be loaded.
 type Rejection struct {
+	File  string `json:"file,omitempty"`
 	Line  int64  `json:"line,omitempty"`
 	Key   string `json:"key,omitempty"`
 	Cause string `json:"cause"`
@@ -83,7 +85,7 @@ func (r Rejection) String() string {
 	if r.Line == 0 {
 		return fmt.Sprintf("key %.200q: %s", r.Key, r.Cause)
 	}
-	return fmt.Sprintf("line %d: %s", r.Line, r.Cause)
+	return fmt.Sprintf("%sline %d: %s", formatFilePrefix(r.File), r.Line, r.Cause)
 }
 
 // Report is the state of an import. The counts include those of the runs that it resumes.
@@ -295,7 +297,7 @@ func (o *setOperation) countOutcome(outcome Counts) {
 
 func (o *setOperation) rejectItem(cause error) {
 	o.countOutcome(Counts{Rejected: 1})
-	rejection := Rejection{Line: o.line, Key: string(o.Key[:min(len(o.Key), command.MaxKeySize)]), Cause: cause.Error()}
+	rejection := Rejection{File: o.fileName, Line: o.line, Key: string(o.Key[:min(len(o.Key), command.MaxKeySize)]), Cause: cause.Error()}
 	o.job.mutex.Lock()
 	defer o.job.mutex.Unlock()
 	if len(o.job.report.Rejections) < maxListedRejectionCount {

@@ -27,6 +27,7 @@ type testTarget struct {
 	records                       map[string]storage.Record
 	writeCount, failingWriteCount int
 	overwrites, losesReplies      bool
+	options                       FileOptions
 	history                       testHistory
 	clockOffset                   time.Duration
 	checkpoint                    *Checkpoint
@@ -63,7 +64,24 @@ func (c *testTarget) importSource(t *testing.T, source Source) (Counts, error) {
 }
 
 func (c *testTarget) importText(t *testing.T, text string) (Counts, error) {
-	return c.importSource(t, &FileSource{Input: strings.NewReader(text), ReportWarning: c.addWarning})
+	return c.importFiles(t, strings.NewReader(text))
+}
+
+// importFiles names several files by their indexes.
+func (c *testTarget) importFiles(t *testing.T, contents ...io.Reader) (Counts, error) {
+	source := &FileSource{FileOptions: c.options}
+	defer source.Close()
+	source.ReportWarning = c.addWarning
+	for index, content := range contents {
+		var name string
+		if len(contents) > 1 {
+			name = fmt.Sprint("file", index)
+		}
+		if err := source.AddFile(t.Context(), name, content); err != nil {
+			return Counts{}, err
+		}
+	}
+	return c.importSource(t, source)
 }
 
 func (c *testTarget) requireImport(t *testing.T, text string, expected Counts) {
@@ -90,7 +108,7 @@ func TestFileFormsGiveEqualKeys(t *testing.T) {
 		"Unicode text":      utf16Text,
 		"no final newline":  strings.TrimSpace(clean),
 		"title, semicolons": "sep=;\nCards;;;\n;;;\n;Expires At;VALUE;Key;Note;\n;;007;{c:1}:a;n;\n;;;\n;4102444800000;\"Zoë, \"\"Z\"\"\nx\";b;;\n",
-		"padded":            "key, value, expires_at\n{c:1}:a, 007\nkey, value, expires_at\nb, \"Zoë, \"\"Z\"\"\nx\", 2100-01-01 01:00:00+01\n",
+		"padded":            "key, value, expires_at\n{c:1}:a, 007\nb, \"Zoë, \"\"Z\"\"\nx\", 2100-01-01 01:00:00+01\n",
 		"Base64":            "key_base64,value,expires_at\ne2M6MX06YQ==,007,\nYg==,\"Zoë, \"\"Z\"\"\nx\",4102444800\n",
 		"JSON Lines":        "\ufeff\n{\"key\":\"{c:1}:a\",\"value\":\"007\"}\r\n\r\n" + `{"value":"Zo\u00eb, \"Z\"\nx","key":"b","expires_at":4102444800}`,
 	} {
@@ -103,8 +121,8 @@ func TestFileFormsGiveEqualKeys(t *testing.T) {
 }
 
 func TestEncodingOption(t *testing.T) {
-	var target testTarget
-	_, err := target.importSource(t, &FileSource{Input: strings.NewReader("key,value\na,Zo\xeb\n"), Encoding: charmap.Windows1252})
+	target := testTarget{options: FileOptions{Encoding: charmap.Windows1252}}
+	_, err := target.importText(t, "key,value\na,Zo\xeb\n")
 	require.NoError(t, err)
 	require.Equal(t, newRecord("Zoë", 0), target.records["a"])
 }

@@ -27,7 +27,7 @@ type KeySet struct {
 
 // NewKeySet returns an empty set, which the caller must close.
 func NewKeySet() (*KeySet, error) {
-	file, err := createFile()
+	file, err := CreateFile()
 	return &KeySet{seed: rand.Uint64(), file: file, hashCounts: make([]int, defaultBucketCount)}, err
 }
 

@@ -20,8 +20,8 @@ const (
 	defaultMaxPartitionSize = 16 << 20
 )
 
-// createFile returns a private file without a name, whose space is freed however the process ends.
-func createFile() (*os.File, error) {
+// CreateFile returns a private file without a name, whose space is freed however the process ends.
+func CreateFile() (*os.File, error) {
 	file, err := os.CreateTemp("", "leasekv-")
 	if err != nil {
 		return nil, wrapFileError(err)
@@ -63,7 +63,7 @@ type Table struct {
 
 // NewTable returns an empty table, which the caller must close.
 func NewTable() (*Table, error) {
-	file, err := createFile()
+	file, err := CreateFile()
 	return &Table{seed: maphash.MakeSeed(), maxPartitionSize: defaultMaxPartitionSize, file: file}, err
 }
 
