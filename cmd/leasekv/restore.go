@@ -50,7 +50,7 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 			}
 			return bulk.Connect(ctx, options, c.MaxRate)
 		},
-		Start: checkpoint.Cursor, ReportStart: checkpoint.recordStart, ReportSource: checkpoint.recordSource,
+		Start: checkpoint.Cursor, BeganAt: checkpoint.BeganAt, ReportStart: checkpoint.recordStart, ReportSource: checkpoint.recordSource,
 		ReportOutcome: func(outcome backup.KeyOutcome) error {
 			_, err := fmt.Fprintln(outcomeOutput, outcome)
 			return err

@@ -16,6 +16,7 @@ import (
 // follows the deletions itself, and leaves to the leader only those that it has not seen yet.
 type writeFence struct {
 	start       *changestream.Cursor
+	beganAt     changestream.Time
 	deletedKeys *spill.KeySet
 	// writtenKeys is nil except in the dry run of a resumed restore, which has no leader to compare versions.
 	writtenKeys *spill.KeySet
@@ -24,8 +25,8 @@ type writeFence struct {
 }
 
 // newWriteFence returns a fence that the caller must close.
-func newWriteFence(start *changestream.Cursor, followsAllWrites bool) (f *writeFence, err error) {
-	f = &writeFence{start: start}
+func newWriteFence(start *changestream.Cursor, beganAt changestream.Time, followsAllWrites bool) (f *writeFence, err error) {
+	f = &writeFence{start: start, beganAt: beganAt}
 	f.followed.Store(f.start)
 	if f.deletedKeys, err = spill.NewKeySet(); err == nil && followsAllWrites {
 		if f.writtenKeys, err = spill.NewKeySet(); err != nil {
@@ -58,7 +59,7 @@ func (f *writeFence) followDeletions(ctx context.Context, cluster Cluster, match
 			for index := 0; index < len(changes) && err == nil; index++ {
 				if changes[index].Exists && f.writtenKeys != nil {
 					err = f.writtenKeys.AddKey(changes[index].Key)
-				} else if expiredAt := changes[index].ExpiredAt; expiredAt == 0 || expiredAt > f.start.Ranges[changes[index].Range].CompleteTime {
+				} else if expiredAt := changes[index].ExpiredAt; expiredAt == 0 || expiredAt > f.beganAt {
 					err = f.deletedKeys.AddKey(changes[index].Key)
 				}
 			}

@@ -34,10 +34,12 @@ type RestoreJob struct {
 	IsDryRun bool
 	// NodeCount is the number of nodes of a site, each of which needs several files in progress.
 	NodeCount int
-	// Start is nil, or what ReportStart received in the run that this one continues.
-	Start *changestream.Cursor
-	// ReportStart is called when the job has begun: it replaces no write that follows currentTime, which precedes the call.
-	ReportStart func(start *changestream.Cursor, currentTime changestream.Time) error
+	// Start is nil, or with BeganAt what ReportStart received in the run that this one continues. A checkpoint may lack BeganAt.
+	Start   *changestream.Cursor
+	BeganAt changestream.Time
+	// ReportStart is called when the job has begun: it replaces no write that follows beganAt, which precedes the call.
+	// A key that has expired by beganAt counts as absent.
+	ReportStart func(start *changestream.Cursor, beganAt changestream.Time) error
 	// ReportSource, if not nil, is called before the first write with the backup's cluster ID and the time that the job restores.
 	ReportSource func(clusterID uint64, restoredTime changestream.Time) error
 	// ReportOutcome is called, one at a time, for each key that is skipped or rejected, or that a dry run would change.
@@ -69,10 +71,14 @@ func (j *RestoreJob) Run(ctx context.Context) (_ *RestoreReport, err error) {
 	if err := j.Cluster.CheckReleases(ctx); err != nil {
 		return nil, cmp.Or(context.Cause(ctx), newReleaseRefusal(err))
 	}
-	if err := j.ReportStart(start, j.runStart.GetCompleteTime()); err != nil {
+	beganAt := j.runStart.GetCompleteTime()
+	if j.Start != nil {
+		beganAt = cmp.Or(j.BeganAt, start.GetCompleteTime())
+	}
+	if err := j.ReportStart(start, beganAt); err != nil {
 		return nil, err
 	}
-	if j.fence, err = newWriteFence(start, j.isResumedDryRun()); err != nil {
+	if j.fence, err = newWriteFence(start, beganAt, j.isResumedDryRun()); err != nil {
 		return nil, err
 	}
 	defer j.fence.Close()
@@ -100,7 +106,7 @@ func (j *RestoreJob) restoreKeys(ctx context.Context) error {
 			return err
 		}
 	}
-	state.expiryTime = max(state.expiryTime, j.fence.start.GetCompleteTime())
+	state.expiryTime = max(state.expiryTime, j.fence.beganAt)
 	isMatch := func(key []byte) bool {
 		return (j.Match == "" || glob.Match([]byte(j.Match), key)) && matchesPatterns(state.catalog.KeyPatterns, key)
 	}
@@ -152,6 +158,12 @@ func (j *RestoreJob) indexLiveKeys(ctx context.Context, state *stateReader, isMa
 				}
 				if !j.Overwrites && !j.IsDryRun {
 					return refusalError{fmt.Errorf("the cluster has a matching key, %.200q; pass --overwrite to replace and delete keys, or --dry-run to list the changes", record.Key)}
+				}
+				// The real run would delete this expired record itself, and then skip the key.
+				if j.isResumedDryRun() && record.ExpiresAt != 0 && record.ExpiresAt <= j.runStart.Ranges[rangeID].CompleteTime {
+					if err := j.fence.deletedKeys.AddKey(record.Key); err != nil {
+						return err
+					}
 				}
 				if err := state.addRecord(liveAddress, record); err != nil {
 					return err
