@@ -18,6 +18,6 @@ The colon is now tested first. Two new cases in `TestEmptyValueAboveLaterHeaderI
 
 **Cost.** If `maintenance,` is a real row that ends an export of keys like `card:1`, the files must be imported separately.
 
-**Open** (`csv-title-resembles-row`, `TestTitleThatResemblesTheRowsIsNotLoaded`). `Limits,May`, or `Limits,` after `Alice,1`, still loads. The same bytes are a clean file, so no rule can be right for both.
+**What remained,** until [a check of the whole input](../csv-import.md) replaced these rules and their tests. `Limits,May`, or `Limits,` after `Alice,1`, still loads. The same bytes are a clean file, so no rule can be right for both.
 That tester found three more inputs that load with status 0, as with `15a9483`: `Limits,` above `09/01/2027,10:15`, a non-ASCII row that is padded by bytes, and padding of only the value column
 (the last two in `TestPaddingThatResemblesDataIsNotLoaded`). Each is also valid data, and no rule was tried for them.
