@@ -26,7 +26,6 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | [`default-client-resends`](bugs/cluster-pipeline-debits-twice.md) | `TestDefaultGoRedisDebitsOnceAfterLostReply` | No fix possible | Short of refusing every write outside `ONCE`. Another error code would help valkey-go, but break applications |
 | [`renewal-waits-in-pipeline`](bugs/resubmitted-renewal-finds-no-key.md) | `TestWriteThatWaitedInItsPipelineHasTheAgeOfItsArrival`, `TestRenewalThatTheProxyResubmitsFindsItsKeyOrIsRefused` | No attempt | Fixed for resubmission by a node |
 | [`cuts-at-earlier-release`](bugs/tools-trust-earlier-release.md) | `TestCutIncludesRenewalAtLeaderOfEarlierRelease` | Attempt failed; no fix possible | No exact answer exists. A refusal is possible, but its offline prototype refused half of the times |
-| [`csv-title-resembles-row`](bugs/import-loads-later-title.md) | `TestTitleThatResemblesTheRowsIsNotLoaded`, `TestPaddingThatResemblesDataIsNotLoaded` | No fix possible | Partly fixed. The rest, which includes two forms of padding, would refuse clean files |
 | [`exec-reports-false-conflict`](bugs/exec-reports-false-conflict.md) | `TestFailedWatchDoesNotFailLaterTransaction`, `TestPurgedDeletionOfOtherKeyAbortsNoTransaction` | Attempt failed; no fix possible | `EXECABORT` was built and undone for both cases |
 
 ## Unauthorized access

@@ -36,7 +36,7 @@ type commandLine struct {
 	Changes     changesCommand     `cmd:"" help:"Print each visible write as a line of JSON, until stopped."`
 	Backup      backupCommand      `cmd:"" help:"Create, verify and prune backups."`
 	Restore     restoreCommand     `cmd:"" help:"Make keys what they were at a time that a backup covers."`
-	Import      importCommand      `cmd:"" help:"Load keys from a CSV or JSON Lines file, or from Redis or Valkey."`
+	Import      importCommand      `cmd:"" help:"Load keys from CSV or JSON Lines files, or from Redis or Valkey."`
 	Recover     recoverCommand     `cmd:"" help:"Report the ranges that cannot recover by themselves, and resume them from their best copies."`
 }
 
