@@ -41,8 +41,9 @@ start_server() {
 
 inject_fault() { "$LEASEKV" fault --data-dir "$directory/cluster" "$@" >/dev/null; }
 
-# Prints $1 SET commands with values of $2 bytes, and sleeps for $3 seconds after each.
+# Selects bulk mode, then prints $1 SET commands with values of $2 bytes, and sleeps for $3 seconds after each.
 print_writes() {
+  printf 'CLIENT PRIORITY LOW\r\n'
   perl -e 'my ($count, $size, $interval) = @ARGV; $| = $interval > 0; my $value = "x" x $size;
     for my $index (1 .. $count) {
       printf "*3\r\n\$3\r\nSET\r\n\$12\r\nkey:%08d\r\n\$%d\r\n%s\r\n", $interval ? $index % 50 : $index, $size, $value;

@@ -33,7 +33,8 @@ type requestClass uint8
 const (
 	readClass requestClass = iota
 	writeClass
-	bulkClass // The preload, the overload and the read-back, which are pipelined.
+	bulkClass    // The overload and the read-back, which are pipelined.
+	preloadClass // Its connections are in the server's bulk mode.
 	classCount
 )
 
@@ -52,10 +53,10 @@ type client struct {
 func (c *client) getTime() time.Duration { return time.Since(c.origin) }
 
 // dial returns a session that never blocks.
-func (c *client) dial(ctx context.Context, address string) (*session, error) {
+func (c *client) dial(ctx context.Context, address string, isBulkMode bool) (*session, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.options.RequestTimeout)
 	defer cancel()
-	s, err := c.options.openSession(ctx, address)
+	s, err := c.options.openSession(ctx, address, isBulkMode)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +108,7 @@ type nodeClient struct {
 func (c *client) newNode(address string) *nodeClient {
 	node := &nodeClient{client: c, address: address}
 	for class := range classCount {
-		node.pools[class] = pool{node: node, maxConnectionCount: defaultPoolSize}
+		node.pools[class] = pool{node: node, isBulkMode: class == preloadClass, maxConnectionCount: defaultPoolSize}
 	}
 	return node
 }

@@ -74,7 +74,9 @@ func (c *fakeCluster) serveConnection(socket net.Conn, nodeName, slots string) {
 			arguments = append(arguments, string(element.Data))
 		}
 		response := slots
-		if arguments[0] != "CLUSTER" {
+		if arguments[0] == "CLIENT" {
+			response = "+OK\r\n"
+		} else if arguments[0] != "CLUSTER" {
 			response = c.handleCommand(nodeName, arguments)
 		}
 		isSilent = isSilent || response == noReply

@@ -24,7 +24,8 @@ var errNotSent = errors.New("request was not sent")
 // pool holds the connections to one node for one class of requests. A request gets an idle connection to itself.
 // If there is none, and maxConnectionCount or minDialInterval forbids another, the request is pipelined.
 type pool struct {
-	node *nodeClient
+	node       *nodeClient
+	isBulkMode bool
 
 	mutex              sync.Mutex // Also guards most fields of the connections.
 	maxConnectionCount int
@@ -120,7 +121,7 @@ func (p *pool) flushOutbound(c *connection) {
 // runConnection dials, waits until the connection fails, and then completes what is still pending.
 func (p *pool) runConnection(ctx context.Context, c *connection, dialed chan<- struct{}) {
 	client, cause := p.node.client, errNotSent
-	s, err := client.dial(ctx, p.node.address)
+	s, err := client.dial(ctx, p.node.address, p.isBulkMode)
 	if err == nil {
 		c.reader.Source = s
 		if err := client.selectPoller().add(s.socket.descriptor, func(isHangUp bool) { p.handleEvent(c, s, isHangUp) }); err != nil {
@@ -202,6 +203,9 @@ func (p *pool) readReply(c *connection) error {
 // expireRequests closes the connections whose oldest request is older than timeout. It returns the age of the
 // oldest request.
 func (p *pool) expireRequests(now, timeout time.Duration) (maxAge time.Duration) {
+	if p.isBulkMode {
+		timeout *= protocol.BulkTimeoutFactor
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, c := range p.connections {

@@ -64,7 +64,9 @@ func (g *generator) sendRequest(r request, expectedValue []byte) {
 	if !r.command.isRead() {
 		class, r.value = writeClass, g.lastWriteID.Add(1)
 	}
-	if r.isBulk {
+	if r.isBulk && class == writeClass && !r.isOverload {
+		class = preloadClass
+	} else if r.isBulk {
 		class = bulkClass
 	}
 	payload := payloadPool.Get().(*[]byte)

@@ -111,14 +111,14 @@ type session struct {
 
 // DialNode is the DialFunc for the cluster of the options. It performs the TLS handshake and authenticates.
 func (o *Options) DialNode(ctx context.Context, address string) (net.Conn, error) {
-	s, err := o.openSession(ctx, address)
+	s, err := o.openSession(ctx, address, false)
 	if err != nil {
 		return nil, err
 	}
 	return s, nil
 }
 
-func (o *Options) openSession(ctx context.Context, address string) (*session, error) {
+func (o *Options) openSession(ctx context.Context, address string, isBulkMode bool) (*session, error) {
 	dial := o.Dial
 	if dial == nil {
 		dial = DialTCP
@@ -131,6 +131,12 @@ func (o *Options) openSession(ctx context.Context, address string) (*session, er
 	s.Conn = s.socket
 	stop := context.AfterFunc(ctx, func() { _ = connection.Close() })
 	err = o.prepareSession(s, address)
+	if err == nil && isBulkMode {
+		_, err = exchangeCommand(s, "CLIENT", "PRIORITY", "LOW")
+		if _, isReply := errors.AsType[ReplyError](err); isReply { // Valkey, to which results are compared, has no such mode.
+			err = nil
+		}
+	}
 	if !stop() {
 		err = context.Cause(ctx)
 	}

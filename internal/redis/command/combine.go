@@ -11,12 +11,20 @@ const maxCombinedKeyCount = MaxReplySize/MaxValueSize - 1
 // IsEqual reports whether both requests have the same commands and protocol.
 func (r *Request) IsEqual(other *Request) bool { return bytes.Equal(r.encoded, other.encoded) }
 
-// CanCombineReads reports whether CombineReads accepts requests, which is not empty.
+// CanCombine reports whether one transaction can hold the commands of both requests.
+func CanCombine(first, second *Request) bool {
+	return first.isQueueable() && second.isQueueable() && first.Slot == second.Slot && first.protocol == second.protocol && first.User == second.User
+}
+
+func (r *Request) isQueueable() bool {
+	return r.kind == kindSingle && r.operations[0].spec.Flags&FlagTransaction == 0
+}
+
+// CanCombineReads reports whether requests, which is not empty, are reads whose combined reply fits in any case.
 func CanCombineReads(requests []*Request) bool {
 	keyCount := 0
 	for _, request := range requests {
-		if !request.IsReadOnly || request.kind != kindSingle || request.operations[0].spec.Flags&FlagTransaction != 0 ||
-			request.Slot != requests[0].Slot || request.protocol != requests[0].protocol {
+		if !request.IsReadOnly || !CanCombine(requests[0], request) {
 			return false
 		}
 		keyCount += len(request.operations[0].keyIndexes)
@@ -24,11 +32,15 @@ func CanCombineReads(requests []*Request) bool {
 	return keyCount <= maxCombinedKeyCount
 }
 
-// CombineReads returns a read-only transaction whose reply is the array of the replies of requests.
-func CombineReads(requests []*Request) (*Request, error) {
+// CombineRequests returns a transaction whose reply is the array of the replies of requests.
+func CombineRequests(requests []*Request) (*Request, error) {
 	commands := slices.Grow([][][]byte(nil), len(requests))
 	for _, request := range requests {
 		commands = append(commands, request.operations[0].arguments)
 	}
-	return ParseTransaction(requests[0].protocol, nil, commands)
+	combined, err := ParseTransaction(requests[0].protocol, nil, commands)
+	if err == nil {
+		combined.User = requests[0].User
+	}
+	return combined, err
 }

@@ -7,6 +7,9 @@ import "time"
 // AnswerTimeout is the time within which a node answers a command. Every other timeout of a command derives from it.
 const AnswerTimeout = 4 * time.Second
 
+// BulkTimeoutFactor multiplies AnswerTimeout for a connection in bulk mode.
+const BulkTimeoutFactor = 5
+
 // Limits of one command and its reply.
 const (
 	MaxKeySize       = 4 << 10

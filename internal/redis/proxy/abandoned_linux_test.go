@@ -12,9 +12,9 @@ func TestWriteThatWaitedForTheWindowIsNotSentAfterItsClientHasClosed(t *testing.
 			t.Parallel()
 			c := startProxy(t, withShortTimeout)
 			c.nodes[0].hasDeadlines.Store(true)
-			// The first write starts a bulk load, and the second fills its window.
-			first, second := "SET bar "+strings.Repeat("v", minBurstSize), "MSET"+strings.Repeat(" bar "+strings.Repeat("v", minWriteWindow/2), 3)
-			client := c.connectClient(first, second, "SET foo active")
+			// The second write fills the window.
+			first, second := "SET bar 1", "MSET"+strings.Repeat(" bar "+strings.Repeat("v", minBulkWindowSize/2), 3)
+			client := c.connectBulkUser(first, second, "SET foo active")
 			held := c.nodes[0].expectCommands(first, second)
 			held.sendReplies("+OK")
 			client.expectReplies("+OK")
@@ -37,9 +37,9 @@ func TestWriteThatWaitedForItsSlotIsNotSentAfterItsClientHasClosed(t *testing.T)
 	t.Parallel()
 	c := startProxy(t, withShortTimeout)
 	c.nodes[0].hasDeadlines.Store(true)
-	first, other := "SET bar "+strings.Repeat("v", minBurstSize), "SET c "+strings.Repeat("v", minBurstSize)
-	// The write of c stays unanswered, so the bulk load continues. WATCH waits, because it needs a link of its own.
-	client := c.connectClient(first, first, other, "WATCH bar", "SET foo active")
+	first, other := "SET bar 1", "SET c 1"
+	// WATCH waits, because it needs a link of its own.
+	client := c.connectBulkUser(first, first, other, "WATCH bar", "SET foo active")
 	held := c.nodes[0].expectCommands(first, first, other)
 	held.sendReplies("+OK")
 	client.expectReplies("+OK")

@@ -117,9 +117,7 @@ func (s *session) handleReply(l *link, reply []byte, isRejected bool) (isExpecte
 		s.finishAttempt(a.batch, l, s.releaseReplies(a))
 	default:
 		s.removeOrdered(a.requests[0].slot)
-		if string(a.replies[0]) == command.ExpiryRefusal || !s.resubmitBulkWrite(a) {
-			s.answerOrdered(a, a.replies[0])
-		}
+		s.answerOrdered(a, a.replies[0])
 	}
 	return true
 }

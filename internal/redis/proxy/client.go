@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
@@ -14,6 +15,10 @@ import (
 type clientState struct {
 	identity identity
 	name     string
+	// isBulkUser is set if the user had the bulk attribute at its login.
+	isBulkUser bool
+	// clientDeadline is the argument of CLIENT DEADLINE, or zero.
+	clientDeadline time.Duration
 	// A library that has pipelined a write gets refusals that it does not resend, as from a node.
 	isLibrary, hasPipelinedWrite bool
 	// isCachingRequested refuses the command or transaction after CLIENT CACHING YES, as a node does.
@@ -39,8 +44,11 @@ func (s *session) changeIdentity(requested identity, arguments [][]byte) (isAcce
 		s.identity = previous
 		return false
 	}
+	if requested.hasCredentials && requested.priority == "" {
+		s.isBulkUser = s.queryBulkMode()
+	}
 	// A transaction keeps the priority of its WATCH.
-	if previous.isLowPriority = requested.isLowPriority; s.watchLink != nil && requested != previous {
+	if previous.priority = requested.priority; s.watchLink != nil && requested != previous {
 		s.endWatch()
 		s.hasWatchFailed = true
 	}
@@ -113,11 +121,11 @@ func (s *session) handleClient(arguments [][]byte) error {
 	case subcommand == "SETINFO" && len(arguments) == 4 && command.NormalizeOption(arguments[2]) == "LIB-NAME":
 		s.isLibrary = len(arguments[3]) > 0
 		return s.acknowledgeCommand()
-	case subcommand == "PRIORITY" && len(arguments) == 3:
-		requested := s.identity
-		requested.isLowPriority = command.NormalizeOption(arguments[2]) == "LOW"
-		s.changeIdentity(requested, arguments)
-	case subcommand == "KILL" || subcommand == "CLOCK" || subcommand == "DEADLINE":
+	case subcommand == "PRIORITY":
+		return s.handleClientPriority(arguments)
+	case subcommand == "DEADLINE":
+		return s.handleClientDeadline(arguments)
+	case subcommand == "KILL" || subcommand == "CLOCK":
 		return fmt.Errorf("ERR CLIENT %s is not available through the proxy: send it to a node", subcommand)
 	case len(arguments) != 2:
 		s.forwardCommand(arguments, nil)

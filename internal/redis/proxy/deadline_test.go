@@ -2,15 +2,16 @@ package proxy
 
 import (
 	"crypto/tls"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/respclient"
 )
@@ -40,7 +41,7 @@ func TestWaitBehindAWriteCountsTowardsTheTimeout(t *testing.T) {
 	c := startProxy(t, withShortTimeout)
 	client := c.connectClient("INCR bar", "WATCH bar", "MULTI", "GET bar", "EXEC")
 	c.nodes[0].expectCommands("INCR bar")
-	client.expectReplies("-UNCERTAIN", "-TRYAGAIN timeout before", "+OK", "+QUEUED", "*-1")
+	client.expectReplies("-UNCERTAIN", "+OK", "+OK", "+QUEUED", "*-1")
 	c.nodes[0].expectCommands("UNWATCH")
 }
 
@@ -69,8 +70,8 @@ func TestTLSRecordsBehindAnUncertainWriteDoNotOvertakeIt(t *testing.T) {
 
 func TestBulkLoadIsLimitedToAWindow(t *testing.T) {
 	c := startProxy(t, withoutHedging)
-	write := "SET bar " + strings.Repeat("v", minWriteWindow/2)
-	client := c.connectClient(write, write, "SET bar 3")
+	write := "SET bar " + strings.Repeat("v", minBulkWindowSize/2)
+	client := c.connectBulkUser(write, write, "SET bar 3")
 	held := c.nodes[0].expectCommands(write, write)
 	c.expectNoCommand()
 	held.sendReplies("+OK")
@@ -98,27 +99,50 @@ func TestOldReadingOfTheNodeClockIsRenewedBeforeAWrite(t *testing.T) {
 	require.Greater(t, write.deadline.Sub(startTime), withoutHedging.AnswerTimeout*5/6)
 }
 
-func TestBulkLoadHasALongerDeadline(t *testing.T) {
-	var writes writeWindow
-	write, now := request{payload: make([]byte, 2<<10)}, time.Now()
-	for range 1000 {
-		now = now.Add(time.Millisecond)
-		writes.addWrite(write, now)
-	}
-	require.False(t, writes.isBulk, "a client that multiplexes single writes")
-	for range 2 * minBurstSize / len(write.payload) {
-		writes.addWrite(write, now)
-	}
-	require.True(t, writes.isBulk)
-
+func TestOnlyBulkModeHasALongerDeadlineAndNoWriteIsResubmitted(t *testing.T) {
 	c := startProxy(t, withoutHedging)
 	c.nodes[0].hasDeadlines.Store(true)
-	largeWrite := "SET bar " + strings.Repeat("v", minBurstSize)
-	client := c.connectClient(largeWrite, "SET bar 2")
-	last := c.nodes[0].expectCommands(largeWrite, "SET bar 2")
-	require.Greater(t, time.Until(last.deadline), 2*withoutHedging.AnswerTimeout)
-	last.sendReplies("+OK", "+OK")
-	client.expectReplies("+OK", "+OK")
+	writes := append([]string{"PERSIST c"}, slices.Repeat([]string{"SET bar " + strings.Repeat("v", 8<<10)}, 80)...) // All keys belong to node 0.
+	for isBulkMode, connect := range map[bool]func(...string) *testClient{false: c.connectClient, true: c.connectBulkUser} {
+		client := connect(writes...)
+		last := c.nodes[0].expectCommands(writes...)
+		require.Equal(t, isBulkMode, time.Until(last.deadline) > withoutHedging.AnswerTimeout)
+		refusals := slices.Repeat([]string{"-TRYAGAIN overloaded"}, len(writes))
+		last.sendReplies(refusals...)
+		client.expectReplies(refusals...)
+	}
+}
+
+func TestClientDeadlineReachesTheNode(t *testing.T) {
+	const lifetime = testTimeout / 2
+	c := startProxy(t, withoutHedging)
+	c.nodes[0].hasDeadlines.Store(true)
+	startedAt := time.Now()
+	client := c.connectClient("CLIENT DEADLINE -1", "CLIENT DEADLINE", "CLIENT DEADLINE 0")
+	client.expectReplies("-ERR deadline is '-1'", "-ERR wrong number")
+	var reply protocol.Reply
+	require.NoError(t, client.reader.ReadReply(&reply))
+	repliedAt := time.Now()
+	client.sendCommands(fmt.Sprint("CLIENT DEADLINE ", reply.Elements[0].Integer+lifetime.Milliseconds()), "SET bar 1")
+	write := c.nodes[0].expectCommands("SET bar 1")
+	require.WithinRange(t, write.deadline, startedAt.Add(lifetime/2), repliedAt.Add(lifetime))
+	write.sendReplies("+OK")
+	client.expectReplies("*2", "+OK")
+
+	time.Sleep(time.Millisecond)
+	client.sendCommands("CLIENT DEADLINE 1", "SET bar 2", "RESET", "SET bar 3")
+	c.nodes[0].expectCommands("SET bar 3").sendReplies("+OK")
+	client.expectReplies("*2", "-TRYAGAIN", "+RESET", "+OK")
+}
+
+func TestUnreadPipelineIsRefusedWholeOnceItIsLate(t *testing.T) {
+	t.Parallel()
+	const writeCount = 1000
+	c := startProxy(t, withShortTimeout)
+	client := c.connectClient(append([]string{"DBSIZE"}, slices.Repeat([]string{"SET bar " + strings.Repeat("v", 1000)}, writeCount)...)...)
+	c.nodes[1].expectCommands("DBSIZE")
+	client.expectReplies("-TRYAGAIN no node answered")
+	client.expectReplies(slices.Repeat([]string{"-TRYAGAIN timeout before the write could start; for a bulk load"}, writeCount)...)
 }
 
 func TestKeyspaceCommandBehindAWriteDoesNotRestartTheTimeout(t *testing.T) {
@@ -158,109 +182,32 @@ func TestWatchedReadTransactionHasADeadline(t *testing.T) {
 	require.Greater(t, last.deadline, startTime)
 }
 
-func TestBulkLoadEndsWithTheAnswersToItsWrites(t *testing.T) {
-	var writes writeWindow
-	write, now := request{payload: make([]byte, 2<<10)}, time.Now()
-	replaceWrites := func() {
-		for range 1000 {
-			now = now.Add(time.Millisecond)
-			writes.removeWrite(write, true)
-			writes.addWrite(write, now)
-		}
-	}
-	for !writes.isBulk {
-		writes.addWrite(write, now)
-	}
-	replaceWrites()
-	require.False(t, writes.isBulk, "a connection that is never idle")
-	for writes.hasRoom() {
-		writes.addWrite(write, now)
-	}
-	replaceWrites()
-	require.True(t, writes.isBulk, "a load that the window paces")
-}
-
 func TestLinkWaitsForABulkWriteWhileItsNodeIsHealthy(t *testing.T) {
 	t.Parallel()
 	c := startProxy(t, withShortTimeout)
 	c.nodes[0].hasDeadlines.Store(true)
-	write := "SET bar " + strings.Repeat("v", minBurstSize)
-	client := c.connectClient(write, "SET bar 2")
-	last := c.nodes[0].expectCommands(write, "SET bar 2")
+	client := c.connectBulkUser("SET bar 1", "SET bar 2")
+	last := c.nodes[0].expectCommands("SET bar 1", "SET bar 2")
 	last.sendReplies("+OK")
 	time.Sleep(withShortTimeout.AnswerTimeout * 5 / 4)
 	last.sendReplies("+OK")
 	client.expectReplies("+OK", "+OK")
 }
 
-// Beside other loads, a session gets the CPU for one read at a time.
-func TestSlowlyReadBurstIsABulkLoad(t *testing.T) {
+func TestLongWaitForAReadCountsTowardTheTimeoutOfALaterWrite(t *testing.T) {
 	t.Parallel()
-	c := startProxy(t, withoutHedging)
-	c.nodes[0].hasDeadlines.Store(true)
-	const writeCount = 16
-	write := "SET bar " + strings.Repeat("v", 4*minBurstSize/writeCount)
-	encoded := string(protocol.EncodePipeline(write))
-	for _, isContinuous := range []bool{false, true} {
-		client, input := c.connectClient(), strings.Repeat(encoded, writeCount)
-		var last receivedCommand
-		for range writeCount {
-			size := len(encoded)
-			if isContinuous { // The input ends within the next command.
-				size = min(size+1, len(input))
-			}
-			_, err := client.connection.Write([]byte(input[:size]))
-			require.NoError(t, err)
-			input, last = input[size:], c.nodes[0].expectCommands(write)
-			time.Sleep(burstPeriod * 5 / 4)
-		}
-		require.Equal(t, isContinuous, time.Until(last.deadline) > withoutHedging.AnswerTimeout)
-		for range writeCount {
-			last.sendReplies("+OK")
+	for read, nodeIndex := range map[string]int{"EXISTS bar": 0, "DBSIZE": 1} {
+		t.Run(read, func(t *testing.T) {
+			t.Parallel()
+			c := startProxy(t, withShortTimeout)
+			client := c.connectClient(read, "SET bar 1")
+			received := c.nodes[nodeIndex].expectCommands(read)
+			time.Sleep(withShortTimeout.AnswerTimeout * 3 / 4)
+			received.sendReplies(":0")
+			client.expectReplies(":0", "-TRYAGAIN timeout before")
+			client.sendCommands("SET bar 2")
+			c.nodes[0].expectCommands("SET bar 2").sendReplies("+OK")
 			client.expectReplies("+OK")
-		}
+		})
 	}
-}
-
-func TestOnlyTheFirstWritesOfABurstAreResubmitted(t *testing.T) {
-	t.Parallel()
-	c := startProxy(t, withoutHedging)
-	c.nodes[0].hasDeadlines.Store(true)
-	s := newSession(c.proxy, nil, 0)
-	defer func() { c.proxy.memorySize.Add(-int64(s.memorySize)) }()
-	// All keys belong to node 0. Only the second write is in the burst, precedes its detection, and has no successor.
-	writes := []string{"SET b urgent", "SET c 1", "SET bar 1", "SET bar " + strings.Repeat("v", minBurstSize), "SET bar 3"}
-	s.mutex.Lock()
-	for index, input := range [][]string{writes[:1], writes[1:]} {
-		s.receivedAt = time.Now().Add(time.Duration(index-1) * 2 * burstPeriod)
-		s.executeCommands(new(protocol.Parser), protocol.EncodePipeline(input...))
-	}
-	s.mutex.Unlock()
-	c.nodes[0].expectCommands(writes...).sendReplies("-TRYAGAIN 1", "-TRYAGAIN 2", "-TRYAGAIN 3", "+OK", "-TRYAGAIN 5")
-	repeated := c.nodes[0].expectCommands("SET c 1")
-	require.Greater(t, time.Until(repeated.deadline), 2*withoutHedging.AnswerTimeout)
-	repeated.sendReplies("-TRYAGAIN 6")
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.waitUntil(func() bool { return len(s.calls) == 0 })
-	require.Equal(t, string(encodeLines("-TRYAGAIN 1", "-TRYAGAIN 6", "-TRYAGAIN 3", "+OK", "-TRYAGAIN 5")), string(s.output.buffer))
-}
-
-func TestExpiryRefusalInABurstIsNotResubmitted(t *testing.T) {
-	t.Parallel()
-	c := startProxy(t, withoutHedging)
-	c.nodes[0].hasDeadlines.Store(true)
-	s := newSession(c.proxy, nil, 0)
-	defer func() { c.proxy.memorySize.Add(-int64(s.memorySize)) }()
-	writes := []string{"PERSIST c", "SET bar " + strings.Repeat("v", minBurstSize), "SET bar 3"} // All keys belong to node 0.
-	replies := []string{strings.TrimSpace(command.ExpiryRefusal), "+OK", "+OK"}
-	s.mutex.Lock()
-	s.receivedAt = time.Now()
-	s.executeCommands(new(protocol.Parser), protocol.EncodePipeline(writes...))
-	s.mutex.Unlock()
-	c.nodes[0].expectCommands(writes...).sendReplies(replies...)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.waitUntil(func() bool { return len(s.calls) == 0 })
-	require.Equal(t, string(encodeLines(replies...)), string(s.output.buffer))
 }

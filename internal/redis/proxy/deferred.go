@@ -64,7 +64,7 @@ func (s *session) resumeDeferredReads() {
 		}
 		b := &readBatch{requests: next.requests[:count], successors: deferredReads{next.requests[count:], next.replySize}, isResumed: true, reservedSize: count * next.replySize}
 		for index, r := range b.requests {
-			b.requests[index].receivedAt, b.payload = time.Now(), append(b.payload, r.payload...) // As under backpressure, it counts as unread.
+			b.requests[index].startedAt, b.payload = time.Now(), append(b.payload, r.payload...) // As under backpressure, it counts as unread.
 		}
 		if slot := b.requests[0].slot; slot != noSlot {
 			s.slots[slot] = slotState{batch: b}

@@ -119,18 +119,11 @@ func (s *session) forwardCommand(arguments [][]byte, convert func(reply []byte) 
 
 // queryKeyspace runs a command on all slots after the connection's earlier commands, and before its later ones, as a node does.
 func (s *session) queryKeyspace(arguments [][]byte) error {
-	followsBulkLoad := s.writes.isBulk
-	s.startWait()
-	s.waitUntil(func() bool { return len(s.calls) == 0 })
-	startedAt := time.Now()
-	if followsBulkLoad { // Its timeout is longer than that of this command.
-		s.receivedAt = startedAt
+	if s.waitUntil(func() bool { return len(s.calls) == 0 }) && s.isBulkMode() {
+		s.receivedAt = time.Now()
 	}
-	if s.waitForSuccess(s.forwardCommand(arguments, nil)) && startedAt.Sub(s.receivedAt) < s.proxy.options.AnswerTimeout*3/4 {
-		s.restartTimeout(time.Now()) // No earlier command has timed out.
-	} else {
-		s.restartTimeout(s.receivedAt.Add(time.Since(startedAt))) // Only the wait for this read does not count for the later commands.
-	}
+	s.waitForSuccess(s.forwardCommand(arguments, nil))
+	s.receivedAt = time.Now()
 	return nil
 }
 

@@ -36,7 +36,7 @@ func (r receivedCommand) sendReplies(lines ...string) {
 
 func encodeLines(lines ...string) []byte { return []byte(strings.Join(lines, "\r\n") + "\r\n") }
 
-// fakeNode answers HELLO, CLIENT DEADLINE and CLUSTER ROUTES itself.
+// fakeNode answers HELLO, the query CLIENT PRIORITY, CLIENT DEADLINE and CLUSTER ROUTES itself.
 type fakeNode struct {
 	t        *testing.T
 	listener net.Listener
@@ -102,6 +102,10 @@ func (n *fakeNode) serveConnection(socket net.Conn) {
 			_ = socket.(*net.TCPConn).CloseWrite()
 			_, _ = io.Copy(io.Discard, socket)
 			return
+		case received.text == "CLIENT PRIORITY" && userName == "loader":
+			connection.queueReply(encodeLines("+LOW"))
+		case received.text == "CLIENT PRIORITY":
+			connection.queueReply(encodeLines("+NORMAL"))
 		case words[0] == "HELLO":
 			if connection.queueReply(encodeLines("*0")); len(words) > 3 {
 				userName = words[3]
@@ -219,6 +223,14 @@ func (c *testCluster) connectClient(commands ...string) *testClient {
 	c.t.Cleanup(func() { _ = connection.Close() })
 	require.NoError(c.t, connection.SetDeadline(time.Now().Add(testTimeout)))
 	client := &testClient{c.t, connection, newReplyReader(connection)}
+	client.sendCommands(commands...)
+	return client
+}
+
+// connectBulkUser returns a client whose user has the bulk attribute.
+func (c *testCluster) connectBulkUser(commands ...string) *testClient {
+	client := c.connectClient("HELLO 2 AUTH loader secret")
+	client.expectReplies("*0")
 	client.sendCommands(commands...)
 	return client
 }

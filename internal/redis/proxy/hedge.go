@@ -75,7 +75,7 @@ func (s *session) sendOpenBatches() {
 	for _, b := range s.openBatches {
 		delay := s.proxy.options.HedgeDelay
 		if b.requests[0].slot == noSlot { // A SCAN is slow on a healthy node too.
-			delay = min(s.proxy.options.FallbackDelay, time.Until(s.getAnswerDeadline(b.requests[0])))
+			delay = min(s.proxy.options.FallbackDelay, time.Until(b.requests[0].getAnswerDeadline()))
 		}
 		b.startedAt, b.timer = time.Now(), time.AfterFunc(delay, func() { s.handleLateBatch(b) })
 		target, _ := s.proxy.router.selectNode(b.requests[0].slot, nil, true)
@@ -104,7 +104,7 @@ func (s *session) handleLateBatch(b *readBatch) {
 		return
 	}
 	now, options := time.Now(), &s.proxy.options
-	remaining := s.getAnswerDeadline(b.requests[0]).Sub(now)
+	remaining := b.requests[0].getAnswerDeadline().Sub(now)
 	isTransferring := func(l *link) bool { return s.isTransferringSince(l, b.startedAt) }
 	if remaining <= 0 && slices.ContainsFunc(b.waitingLinks, isTransferring) { // A repetition would add to the transfer.
 		b.timer.Reset(options.AnswerTimeout / 16)

@@ -25,7 +25,7 @@ type acceptedIdentity struct {
 }
 
 func (l *identityList) addIdentity(accepted identity) {
-	accepted.protocol, accepted.isLowPriority = 2, false
+	accepted.protocol, accepted.priority = 2, ""
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.hasRejection.Store(false)

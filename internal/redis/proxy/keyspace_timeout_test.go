@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -38,26 +37,26 @@ func TestKeyspaceCommandBehindAnUncertainWriteMeetsAnswerTimeout(t *testing.T) {
 	require.Less(t, slices.Min(delays[:]), options.AnswerTimeout/20, "DBSIZE has no reply after AnswerTimeout")
 }
 
-func TestWaitsOfSuccessfulKeyspaceCommandsDoNotAddUp(t *testing.T) {
+func TestWaitsOfSuccessfulKeyspaceCommandsAddUpOnlyForWrites(t *testing.T) {
 	t.Parallel()
-	const pairCount = 8
+	const readCount = 8
 	c := startProxy(t, withShortTimeout)
-	client := c.connectClient(slices.Repeat([]string{"INCR bar", "DBSIZE"}, pairCount)...)
-	for range pairCount {
-		write := c.nodes[0].expectCommands("INCR bar")
-		time.Sleep(withShortTimeout.AnswerTimeout / pairCount)
-		write.sendReplies(":1")
-		c.nodes[1].expectCommands("DBSIZE").sendReplies(":1")
-		client.expectReplies(":1", ":1")
+	client := c.connectClient(append(slices.Repeat([]string{"DBSIZE"}, readCount), "INCR bar", "GET bar")...)
+	for range readCount {
+		read := c.nodes[1].expectCommands("DBSIZE")
+		time.Sleep(withShortTimeout.AnswerTimeout / readCount)
+		read.sendReplies(":1")
+		client.expectReplies(":1")
 	}
+	c.nodes[0].expectCommands("GET bar").sendReplies("+1")
+	client.expectReplies("-TRYAGAIN timeout before", "+1")
 }
 
 func TestKeyspaceCommandBehindABulkLoadHasItsOwnTimeout(t *testing.T) {
 	t.Parallel()
 	c := startProxy(t, withShortTimeout)
-	largeWrite := "SET bar " + strings.Repeat("v", minBurstSize)
-	client := c.connectClient(largeWrite, "SET bar 1", "SET bar 2", "DBSIZE")
-	last := c.nodes[0].expectCommands(largeWrite, "SET bar 1", "SET bar 2")
+	client := c.connectBulkUser("SET bar 0", "SET bar 1", "SET bar 2", "DBSIZE")
+	last := c.nodes[0].expectCommands("SET bar 0", "SET bar 1", "SET bar 2")
 	for range 3 {
 		time.Sleep(withShortTimeout.AnswerTimeout / 3)
 		last.sendReplies("+OK")

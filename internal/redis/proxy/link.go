@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/redis/resp"
 	"github.com/leasekv/leasekv/internal/redis/respclient"
 )
 
@@ -25,18 +26,18 @@ type identity struct {
 	protocol           int
 	hasCredentials     bool
 	userName, password string
-	isLowPriority      bool
+	priority           resp.ClientPriority
 }
 
-// encodeHello returns HELLO, and then CLIENT PRIORITY if isLowPriority is set.
+// encodeHello returns HELLO, and then CLIENT PRIORITY if priority is set.
 func (i identity) encodeHello() []byte {
 	arguments := []string{"HELLO", strconv.Itoa(i.protocol)}
 	if i.hasCredentials {
 		arguments = append(arguments, "AUTH", i.userName, i.password)
 	}
 	encoded := protocol.AppendCommand(nil, arguments...)
-	if i.isLowPriority {
-		return protocol.AppendCommand(encoded, "CLIENT", "PRIORITY", "LOW")
+	if i.priority != "" {
+		return protocol.AppendCommand(encoded, "CLIENT", "PRIORITY", string(i.priority))
 	}
 	return encoded
 }
@@ -104,7 +105,7 @@ func (l *link) receiveReplies(r *router, reader *protocol.Reader) error {
 	if err == nil && isRefusal(hello) { // The node cannot check the password, so its NOAUTH replies would be no rejection.
 		return protocol.Error(bytes.TrimSpace(hello[1:]))
 	}
-	if err == nil && l.identity.isLowPriority {
+	if err == nil && l.identity.priority != "" {
 		_, err = reader.ReadEncodedReply()
 	}
 	var clockReply []byte

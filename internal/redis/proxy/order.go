@@ -31,10 +31,11 @@ type request struct {
 	skippedCount int
 	isWrite      bool
 	// isDryRun makes the first error among the skipped replies answer the request.
-	isDryRun   bool
-	receivedAt time.Time
-	timeout    time.Duration
-	inputDelay time.Duration // It shortens the timeout of a write outside a bulk load.
+	isDryRun bool
+	// timeout counts from startedAt.
+	startedAt      time.Time
+	timeout        time.Duration
+	clientDeadline time.Duration // That of clientState when the command was read.
 }
 
 type slotState struct {
@@ -66,8 +67,8 @@ type ordering struct {
 	abandonment    resp.AbandonmentDetector
 	// receivedAt is when the current input was read, or when the session last resumed after backpressure or an earlier read.
 	receivedAt     time.Time
-	inputDelay     resp.InputDelay
-	writes         writeWindow
+	arrivals       *resp.ArrivalTracker
+	bulkWindow     bulkWindow
 	lastKeyRequest request // Until its reply is sent.
 }
 
@@ -135,7 +136,6 @@ func (s *session) submitRequest(r request, required *link) {
 		s.lastKeyRequest = request{call: r.call, isWrite: r.isWrite}
 	}
 	isRead, followsRead := !r.isWrite && required == nil, s.slots[r.slot].batch != nil
-	s.startWait()
 	hasWaited := s.waitUntil(func() bool {
 		switch state := s.slots[r.slot]; {
 		case state.batch != nil:
@@ -147,16 +147,12 @@ func (s *session) submitRequest(r request, required *link) {
 		}
 	})
 	if hasWaited && followsRead {
-		s.restartTimeout(time.Now())
+		s.receivedAt = time.Now()
 	}
-	if r.receivedAt, r.timeout = s.receivedAt, s.getTimeout(); r.isWrite {
-		s.writes.addWrite(r, r.receivedAt)
-		if r.index == resp.MinBulkWriteCount && !s.writes.isBulk && resp.HasBulkBacklog(s.client, s.writes.commandSize) {
-			s.writes.isBulk, s.writes.bulkSize = true, s.writes.usedSize
-		}
-		if r.timeout == s.proxy.options.AnswerTimeout {
-			r.inputDelay = s.inputDelay.GetTotal()
-		}
+	if s.setTimeout(&r, required != nil); r.isWrite && s.isBulkMode() {
+		s.bulkWindow.addWrite(r)
+	} else if r.isLateWrite() {
+		s.arrivals.RecordExpiry()
 	}
 	if isRead && s.slots[r.slot].link == nil {
 		s.addToBatch(r)
@@ -173,8 +169,8 @@ func (s *session) sendOrdered(a *attempt, l *link) {
 		s.refuseOrdered(a, "the write could overtake an earlier one of this pipeline, whose outcome is unknown")
 		return
 	}
-	if !s.hasTimeToStart(r) {
-		s.refuseOrdered(a, "timeout before the proxy could send the command to a node")
+	if refusal := s.checkTimeToStart(r); refusal != nil {
+		s.answerOrdered(a, refusal)
 		return
 	}
 	if l == nil {
@@ -190,9 +186,8 @@ func (s *session) sendOrdered(a *attempt, l *link) {
 	}
 	s.slots[r.slot] = slotState{link: l, orderedCount: state.orderedCount + 1}
 	if a.link = l; a.timer == nil {
-		// The node's own answer at the write's deadline has the time to arrive.
-		a.writeDeadline = s.getAnswerDeadline(r).Add(-s.proxy.options.AnswerTimeout / 20)
-		a.timer = time.AfterFunc(time.Until(s.getAnswerDeadline(r)), func() { s.expireOrdered(a) })
+		a.writeDeadline = s.getWriteDeadline(r)
+		a.timer = time.AfterFunc(time.Until(r.getAnswerDeadline()), func() { s.expireOrdered(a) })
 	}
 	l.sendAttempt(a)
 }

@@ -50,11 +50,13 @@ type Options struct {
 
 // Proxy serves the clients of one listener.
 type Proxy struct {
-	options    Options
-	router     *router
-	budget     hedgeBudget
-	memorySize atomic.Int64
-	stalls     resp.StallMonitor
+	options      Options
+	router       *router
+	budget       hedgeBudget
+	memorySize   atomic.Int64
+	inputMonitor resp.InputMonitor
+	// startedAt is zero on the clock of CLIENT DEADLINE.
+	startedAt time.Time
 }
 
 // New validates options. It opens no connection.
@@ -67,7 +69,7 @@ func New(options Options) (*Proxy, error) {
 			return nil, fmt.Errorf("site %q is not in the cluster, expected a name such as %q", name, options.Cluster.Sites[0].Name)
 		}
 	}
-	p := &Proxy{options: options}
+	p := &Proxy{options: options, startedAt: time.Now()}
 	p.router = newRouter(&p.options)
 	return p, nil
 }
@@ -81,7 +83,7 @@ func (p *Proxy) Serve(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	group.Go(func() { p.router.monitorNodes(ctx) })
-	group.Go(func() { p.stalls.RecordHeartbeats(ctx) })
+	group.Go(func() { p.inputMonitor.SampleSockets(ctx) })
 	if p.options.FallbackSites == nil {
 		group.Go(func() { p.router.maintainFallbackSites(ctx) })
 	}
@@ -90,9 +92,6 @@ func (p *Proxy) Serve(ctx context.Context, listener net.Listener) error {
 		client, err := listener.Accept()
 		switch {
 		case err == nil:
-			if client = wrapSocket(client); p.options.ListenerTLSConfig != nil {
-				client = tls.Server(client, p.options.ListenerTLSConfig)
-			}
 			group.Go(func() {
 				defer sessionCount.Add(-1)
 				newSession(p, client, id).serve(ctx, sessionCount.Add(1) <= maxSessionCount)
@@ -113,7 +112,7 @@ func (o *Options) dialNode(ctx context.Context, address string) (net.Conn, error
 	if err != nil {
 		return nil, err
 	}
-	if connection = wrapSocket(connection); o.GetTLSConfig == nil {
+	if connection = wrapSocket(connection, nil); o.GetTLSConfig == nil {
 		return connection, nil
 	}
 	configuration, err := o.GetTLSConfig()

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -60,9 +61,13 @@ type session struct {
 	ordering
 }
 
-func newSession(p *Proxy, client net.Conn, id int64) *session {
-	s := &session{proxy: p, client: client, id: id, output: newSender(), clientState: clientState{identity: identity{protocol: 2}}}
-	s.progress.L, s.abandonment = &s.mutex, resp.AbandonmentDetector{Socket: client, Stalls: &p.stalls}
+func newSession(p *Proxy, socket net.Conn, id int64) *session {
+	s := &session{proxy: p, id: id, output: newSender(), clientState: clientState{identity: identity{protocol: 2}}}
+	s.arrivals = p.inputMonitor.TrackSocket(socket)
+	if s.client = wrapSocket(socket, s.arrivals); p.options.ListenerTLSConfig != nil {
+		s.client = tls.Server(s.client, p.options.ListenerTLSConfig)
+	}
+	s.progress.L, s.abandonment = &s.mutex, resp.AbandonmentDetector{Socket: socket, Stalls: &p.inputMonitor.Stalls}
 	s.slots, s.links, s.uncertainCalls = make(map[topology.Slot]slotState), make(map[linkKey]*link), make(map[topology.Slot]uncertainCall)
 	return s
 }
@@ -70,6 +75,7 @@ func newSession(p *Proxy, client net.Conn, id int64) *session {
 // serve takes the mutex. It returns when the connection is closed, after the reply to the last command that it read.
 func (s *session) serve(ctx context.Context, isAdmitted bool) {
 	defer s.client.Close()
+	defer s.arrivals.StopTracking()
 	var group sync.WaitGroup
 	group.Go(func() { s.output.sendQueuedBytes(s.writeReplies) })
 	s.mutex.Lock()
@@ -115,25 +121,20 @@ func (s *session) updateReadDeadline() {
 
 func (s *session) readCommands() {
 	var parser protocol.Parser
-	inputCharge, wasInputFull := 0, false
+	inputCharge := 0
 	defer func() { s.proxy.memorySize.Add(int64(-inputCharge)) }()
 	for input := make([]byte, 0, readBufferSize); !s.isClosing && !s.isInputStopped; {
 		s.mutex.Unlock()
 		startedAt := time.Now()
 		size, err := s.client.Read(input[len(input):cap(input)])
 		s.mutex.Lock()
-		if len(input) > 0 { // The rest of a command is late through the proxy's load or the network, not through a pause of the client.
-			s.writes.burstStartedAt = s.writes.burstStartedAt.Add(time.Since(startedAt))
-		}
-		s.inputDelay.StartInput(len(input) > 0 || wasInputFull || len(s.calls) > 0)
 		input = input[:len(input)+size]
-		wasInputFull = len(input) == cap(input)
 		if s.receivedAt.IsZero() {
 			s.abandonment.RecordRead(size, time.Time{})
 		} else {
 			s.abandonment.RecordRead(size, startedAt)
 		}
-		s.startInput(time.Since(startedAt), wasInputFull)
+		s.startInput(time.Since(startedAt), len(input) == cap(input))
 		unparsed := s.executeCommands(&parser, input)
 		s.sendOpenBatches()
 		s.isClosing, s.mayHaveBacklog = s.isClosing || err != nil, s.mayHaveBacklog || len(unparsed) > 0
@@ -168,11 +169,10 @@ func (s *session) executeCommands(parser *protocol.Parser, input []byte) (unpars
 			break
 		}
 		if input = input[size:]; len(arguments) > 0 {
-			s.startWait()
 			if s.waitUntil(func() bool {
-				return len(s.calls) < maxPipelineDepth && s.memorySize < s.getMemoryLimit() && s.writes.hasRoom()
+				return len(s.calls) < maxPipelineDepth && s.memorySize < s.getMemoryLimit() && s.bulkWindow.hasCapacity()
 			}) {
-				s.restartTimeout(time.Now())
+				s.receivedAt = time.Now()
 			}
 			s.executeCommand(arguments)
 		}
@@ -185,7 +185,10 @@ func (s *session) hasWaitedBeyondTimeout() bool {
 	return min(time.Since(s.receivedAt), time.Since(s.abandonmentCheckedAt)) > s.proxy.options.AnswerTimeout*9/8
 }
 
-func (s *session) sleepWithoutMutex(duration time.Duration) {
+// pauseInput stops reading commands for duration.
+func (s *session) pauseInput(duration time.Duration) {
+	s.mayHaveBacklog = true
+	s.sendOpenBatches()
 	s.mutex.Unlock()
 	defer s.mutex.Lock()
 	time.Sleep(duration)
@@ -199,8 +202,8 @@ func (s *session) waitUntil(condition func() bool) (hasWaited bool) {
 		} else {
 			s.progress.Wait()
 		}
-		if s.hasWaitedBeyondTimeout() && condition() {
-			s.abandonment.CheckAfterSilence(s.sleepWithoutMutex)
+		if s.isBulkMode() && s.hasWaitedBeyondTimeout() && condition() {
+			s.abandonment.CheckAfterSilence(s.pauseInput)
 			s.abandonmentCheckedAt = time.Now()
 		}
 	}
@@ -246,10 +249,9 @@ func (s *session) answerRequest(r request, reply []byte) {
 	if protocol.ClassifyReply(reply) == protocol.Uncertain {
 		s.recordUncertainCall(r)
 	}
-	if r.isWrite {
-		s.writes.removeWrite(r, time.Since(r.receivedAt) > r.timeout/3)
+	if r.isWrite && s.isBulkMode() {
+		s.bulkWindow.removeWrite(r)
 	}
-	s.inputDelay.RecordReply(len(reply))
 	r.call.replies[r.index] = reply
 	r.call.unansweredCount--
 	r.call.memorySize += len(reply)
@@ -275,10 +277,8 @@ func (s *session) answerRequest(r request, reply []byte) {
 
 // writeReplies takes the mutex.
 func (s *session) writeReplies(data []byte) {
-	startedAt := time.Now()
-	_ = s.client.SetWriteDeadline(startedAt.Add(writeTimeout)) // If it fails, so does the write.
+	_ = s.client.SetWriteDeadline(time.Now().Add(writeTimeout)) // If it fails, so does the write.
 	_, err := s.client.Write(data)
-	s.inputDelay.RecordSend(startedAt)
 	s.abandonment.RecordReply()
 	if err != nil {
 		_ = s.client.Close() // The stream now lacks replies, so nothing more may be sent on it.

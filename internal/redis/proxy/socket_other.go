@@ -2,6 +2,14 @@
 
 package proxy
 
-import "net"
+import "syscall"
 
-func wrapSocket(connection net.Conn) net.Conn { return connection }
+func receiveBytes(descriptor uintptr, buffer []byte) (int, error) {
+	size, err := syscall.Read(int(descriptor), buffer)
+	return max(size, 0), err
+}
+
+func sendBytes(descriptor uintptr, data []byte) (int, error) {
+	size, err := syscall.Write(int(descriptor), data)
+	return max(size, 0), err
+}

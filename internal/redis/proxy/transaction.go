@@ -1,9 +1,12 @@
 package proxy
 
 import (
+	"time"
+
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/redis/resp"
 )
 
 // transaction collects the commands from MULTI to EXEC as one request, because only their keys determine the node.
@@ -66,6 +69,7 @@ func (s *session) handleExec(arguments [][]byte) error {
 	case t.isAborted:
 		return command.Error("EXECABORT Transaction discarded because of previous errors.")
 	case s.hasWatchFailed || s.watchLink != nil && s.watchLink.hasFailed:
+		s.pauseInput(resp.FailedWatchDelay - time.Since(s.arrivals.GetArrivalTime()))
 		s.answerLocally(command.AppendNullArray(nil, s.identity.protocol))
 	default:
 		if t.slot == noSlot && s.watchLink != nil {
@@ -103,7 +107,7 @@ func (s *session) handleWatch(arguments [][]byte) error {
 	if s.watchLink == nil {
 		s.watchLink, s.watchedSlot = s.selectOrderedNode(slot, nil).acquireLink(s, s.identity, false), slot
 	}
-	s.submitRequest(request{call: s.addCall(1, nil), slot: slot, payload: appendCommand(nil, arguments)}, s.watchLink)
+	s.submitRequest(request{call: s.addCall(1, resp.ConvertWatchReply), slot: slot, payload: appendCommand(nil, arguments)}, s.watchLink)
 	return nil
 }
 

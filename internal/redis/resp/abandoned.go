@@ -25,8 +25,9 @@ const (
 )
 
 // AbandonmentDetector decides whether a client may have timed out and closed its connection before its writes were read.
+// It only refuses writes. Bulk mode depends on it, because backpressure can leave that input unread for any time.
 type AbandonmentDetector struct {
-	// Socket is a TCP connection, with or without TLS.
+	// Socket is the TCP connection, below TLS.
 	Socket net.Conn
 	Stalls *StallMonitor
 
@@ -44,11 +45,16 @@ type AbandonmentDetector struct {
 
 // socketState is zero if it is unknown.
 type socketState struct {
-	isClosed     bool
-	isReset      bool          // Unlike a FIN, a reset shows that the client awaits no reply.
-	inputAge     time.Duration // Of the last data that has arrived.
+	isClosed bool
+	isReset  bool          // Unlike a FIN, a reset shows that the client awaits no reply.
+	inputAge time.Duration // Of the last data that has arrived.
+	// outputAge is the time since data was last sent, or else since the connection was established.
+	outputAge    time.Duration
 	unreadSize   int
-	timeoutCount int // Of unacknowledged retransmissions, or of probes if the kernel cannot send the reply.
+	receivedSize uint64 // Since the connection was established.
+	// hasOpenWindow is set if the unread input is far too small to stop the client.
+	hasOpenWindow bool
+	timeoutCount  int // Of unacknowledged retransmissions, or of probes if the kernel cannot send the reply.
 }
 
 // RecordRead follows a read of size bytes, for which the connection has waited since waitStartedAt. That is zero for

@@ -15,9 +15,6 @@ const maxUnauthenticatedCount = 32
 // maxConfirmationWait bounds the wait of a command for Options.CheckUsersConfirmed.
 const maxConfirmationWait = 2 * time.Second
 
-// backlogPeriod bounds the time after that wait in which input counts as having arrived during it.
-const backlogPeriod = 200 * time.Millisecond
-
 // These errors have the same text in Redis.
 const (
 	errWrongPassword    command.Error = "WRONGPASS invalid username-password pair or user is disabled."
@@ -122,17 +119,11 @@ func isAdministrativeAction(spec *command.Spec, arguments [][]byte) bool {
 		spec.Name == "slowlog" && command.NormalizeOption(arguments[1]) == "RESET")
 }
 
-// awaitCurrentUsers counts its wait toward the command's timeout.
+// awaitCurrentUsers counts from the arrival of the command, so that the waits of a pipeline do not add up.
 func (c *connection) awaitCurrentUsers() error {
 	if check := c.server.options.CheckUsersConfirmed; check != nil && check(time.Time{}) != nil {
 		c.sendOutput()
-		startedAt := time.Now()
-		err := check(c.getReceiveTime().Add(maxConfirmationWait))
-		if time.Since(startedAt) > backlogPeriod {
-			c.backlogReceivedAt, c.backlogEndsAt = c.receivedAt, time.Now().Add(backlogPeriod)
-			c.socket.isDrained = false // Input of the meantime must be read before the backlog ends.
-		}
-		return err
+		return check(c.getWriteStartTime().Add(maxConfirmationWait))
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package resp
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"sync/atomic"
@@ -29,17 +28,12 @@ const (
 	// would send none of them sooner, and costs a copy of each.
 	maxBlockedReplySize = 8 << 20
 	minBlockedReplySize = 32 << 10
-	// A connection is a bulk load if it has minBulkSize bytes of unanswered requests, or minBulkDepth of them after it
-	// sent that many in one burstPeriod. It gets backpressure, and its refused writes are submitted again: redis-cli --pipe
-	// cannot resend. Any other client gets its refusals in time, because it would take a pause for a failure of the node.
-	minBulkDepth = 64
-	minBulkSize  = 2 << 20
-	burstPeriod  = 100 * time.Millisecond
-	// A connection has BulkPriority at minBulkSize, and for batchMemory after it sent minBulkDepth requests in one batchPeriod.
-	batchPeriod = 5 * time.Millisecond
-	batchMemory = time.Second
-	// retryPeriod bounds the time for which a bulk load's write is submitted again.
-	retryPeriod = 10 * time.Second
+	// A connection has BulkPriority with minBatchSize bytes of unanswered requests, and for bulkPriorityDuration after it
+	// sent minBatchCount requests in one batchPeriod. That changes no deadline.
+	minBatchCount        = 64
+	minBatchSize         = 2 << 20
+	batchPeriod          = 5 * time.Millisecond
+	bulkPriorityDuration = time.Second
 	// retryDelay is the pause before a refused write is submitted again, and between two checks of the memory budget.
 	retryDelay = 50 * time.Millisecond
 )
@@ -90,39 +84,20 @@ func (u *queueUsage) addSize(delta int) {
 func (u *queueUsage) hasReachedShare(limit int) bool { return u.size*int(u.userCount.Load()) >= limit }
 
 // waitForCapacity applies backpressure. An idle pipeline always has capacity.
-func (p *pipeline) waitForCapacity() time.Duration {
-	if !p.isBusy.Load() {
-		return 0
-	}
-	return p.waitBeforeInput(p.hasCapacity)
+func (p *pipeline) waitForCapacity() (hasWaited bool) {
+	return p.isBusy.Load() && p.waitUntil(p.hasCapacity)
 }
 
-// burstDetector distinguishes a pipeline that is deep because its client sends without waiting from one that is deep
-// because replies are slow.
-type burstDetector struct {
-	periodStartedAt time.Time
-	requestCount    int
-}
-
-func (d *burstDetector) hasDetectedBurst() bool { return d.requestCount >= minBulkDepth }
-
-func (d *burstDetector) addRequests(count int, receivedAt time.Time) {
-	if !d.hasDetectedBurst() && receivedAt.Sub(d.periodStartedAt) > burstPeriod {
-		*d = burstDetector{periodStartedAt: receivedAt}
-	}
-	d.requestCount += count
-}
-
-func (p *pipeline) isBulk() bool {
-	return p.isLowPriority || p.depth >= minBulkDepth && p.burst.hasDetectedBurst() || p.memorySize >= minBulkSize
+func (p *pipeline) isSendingBatches() bool {
+	return p.batches.isActive() || p.memorySize >= minBatchSize
 }
 
 // getPriority returns the priority of the next request to slot.
 func (p *pipeline) getPriority(slot topology.Slot) command.Priority {
 	switch {
-	case p.isLowPriority:
+	case p.isBulkMode:
 		return command.LowPriority
-	case p.batches.isActive() || p.memorySize >= minBulkSize || p.bulkRequestCounts[slot] > 0:
+	case p.isSendingBatches() || p.bulkRequestCounts[slot] > 0:
 		return command.BulkPriority
 	case p.submittedCount == 0:
 		return command.UnpipelinedPriority
@@ -142,21 +117,13 @@ func (d *batchDetector) addRequests(count int, receivedAt time.Time) {
 	if receivedAt.Sub(d.periodStartedAt) > batchPeriod {
 		d.periodStartedAt, d.requestCount = receivedAt, 0
 	}
-	if d.requestCount += count; d.requestCount >= minBulkDepth {
+	if d.requestCount += count; d.requestCount >= minBatchCount {
 		d.lastBatchAt = receivedAt
 	}
 }
 
 func (d *batchDetector) isActive() bool {
-	return !d.lastBatchAt.IsZero() && d.periodStartedAt.Sub(d.lastBatchAt) < batchMemory
-}
-
-// setLowPriority first waits for the requests in progress, because writes of different priorities keep no order.
-func (p *pipeline) setLowPriority(isLowPriority bool) {
-	if isLowPriority != p.isLowPriority { // Only the caller's goroutine changes the field.
-		p.waitUntilIdle()
-		p.applyChange(func() { p.isLowPriority = isLowPriority })
-	}
+	return !d.lastBatchAt.IsZero() && d.periodStartedAt.Sub(d.lastBatchAt) < bulkPriorityDuration
 }
 
 func (p *pipeline) hasCapacity() bool {
@@ -164,10 +131,10 @@ func (p *pipeline) hasCapacity() bool {
 	if p.depth == 0 {
 		return true
 	}
-	// Without isBulk, a delayed write is the rest of a bulk load.
-	mayPause := p.mayExtendWrite(p.clientDeadline)
+	// A connection that multiplexes single writes gets refusals instead of a pause, which would delay all its callers.
+	mayPause := p.isBulkMode || p.isSendingBatches()
 	if p.depth >= options.MaxPipelineDepth || p.memorySize >= options.MaxConnectionMemory ||
-		p.delayedWriteCount > 0 && (mayPause || !p.isBulk()) || mayPause && p.queuedWrites.hasReachedShare(maxQueuedWriteSize) ||
+		p.delayedWriteCount > 0 || p.order.hasFullQueue() || mayPause && p.queuedWrites.hasReachedShare(maxQueuedWriteSize) ||
 		p.waitingReads.size >= minWaitingReadCount && p.waitingReads.hasReachedShare(maxWaitingReadCount) ||
 		p.waitingReads.size > 0 && p.memorySize >= max(minBlockedReplySize, maxBlockedReplySize/int(p.waitingReads.userCount.Load())) {
 		return false
@@ -197,46 +164,8 @@ func (p *pipeline) AddQueuedWrites(delta, requestSize int) {
 	p.progress.Signal()
 }
 
-// retryBulkWrite reports whether t will be submitted again, instead of being answered with reply.
-func (p *pipeline) retryBulkWrite(t *task, reply []byte) bool {
-	pending := t.parts[0].pending
-	if pending.retryDeadline.IsZero() && p.mayExtendWrite(pending.clientDeadline) { // The first commands of a bulk load precede its detection.
-		pending.retryDeadline = pending.receivedAt.Add(retryPeriod)
-	}
-	if t.isReadOnly() || pending.unfinishedCount == 0 || !bytes.HasPrefix(reply, []byte("-TRYAGAIN ")) {
-		return false
-	}
-	retryDeadline, isExtended := pending.retryDeadline, !pending.retryDeadline.IsZero()
-	if !isExtended && p.isBulk() {
-		retryDeadline = pending.receivedAt.Add(p.server.options.AnswerTimeout/2 - pending.inputDelay)
-	}
-	// During a stall of the process, the client may have timed out and written the key elsewhere.
-	now := time.Now()
-	if !now.Before(retryDeadline) || p.server.stalls.getResumeTime(now).After(pending.receivedAt) ||
-		p.isClientDeadlineNear(pending) || p.isInputStopped.Load() || !p.order.requeueWrite(t) {
-		return false
-	}
-	if t.firstReceivedAt.IsZero() {
-		t.firstReceivedAt = pending.receivedAt
-	}
-	// The write counts as read again. With only the rest of its time, it would often end as UNCERTAIN.
-	if isExtended {
-		pending.receivedAt, pending.inputDelay = now, 0
-	}
-	t.isDelayed = true
-	p.delayedWriteCount++
-	time.AfterFunc(retryDelay, func() {
-		p.applyChange(func() {
-			t.isDelayed, p.delayedWriteCount = false, p.delayedWriteCount-1
-			p.order.markChanged(t.requests[0].Slot)
-		})
-	})
-	return true
-}
-
 // limitReply bounds the memory that backpressure cannot: the size of a reply is unknown at submission.
 func (p *pipeline) limitReply(isReadOnly bool, reply []byte) []byte {
-	p.inputDelay.RecordReply(len(reply))
 	err := p.server.memory.checkRoom(len(reply), p.memorySize)
 	if size, limit := p.memorySize+len(reply), 2*p.server.options.MaxConnectionMemory; size > limit {
 		err = protocol.NewLimitError("connection memory", size, limit)

@@ -57,7 +57,8 @@ func TestQueuedWritesPauseOnlyTheBulkConnection(t *testing.T) {
 	site := startSite(t, Options{AnswerTimeout: testTimeout})
 	site.update(func() { site.isHolding, site.isQueueing = true, true })
 	bulk, other := site.dialServer(t, 0), site.dialServer(t, 0)
-	bulk.sendCommands(slices.Repeat([]string{"SET a 1"}, writeCount)...)
+	bulk.runScript("CLIENT PRIORITY LOW => +OK")
+	bulk.sendCommands(formatCommands("SET %d 1", writeCount)...)
 	site.waitUntilPaused(t, 1)
 	var queued []submission
 	site.update(func() { queued, site.held = site.held, nil })
@@ -80,10 +81,10 @@ func TestShallowPipelinesAreReadUnderWriteOverload(t *testing.T) {
 	site.update(func() { site.isHolding, site.isQueueing = true, true })
 	var queued []submission
 	for range 20 {
-		site.dialServer(t, 0).sendCommands(slices.Repeat([]string{"SET a 1"}, minBulkDepth)...)
-		queued = append(queued, site.takeRequests(t, minBulkDepth)...)
+		site.dialServer(t, 0).sendCommands(slices.Repeat([]string{"SET a 1"}, minBatchCount)...)
+		queued = append(queued, site.takeRequests(t, minBatchCount)...)
 	}
-	// A few large values are a bulk load all the same.
+	// A few large values are a batch all the same.
 	site.dialServer(t, 0).sendText(strings.Repeat(encodeCommand("SET", "b", strings.Repeat("v", command.MaxValueSize)), 2))
 	queued = append(queued, site.takeRequests(t, 2)...)
 	site.waitUntilPaused(t, 21)
@@ -109,34 +110,17 @@ func TestWaitingReadsPauseOnlyTheConnectionWithMost(t *testing.T) {
 	site.completeRequests(reads...)
 }
 
-func TestRefusedBulkWriteIsSubmittedAgainUnlessOvertaken(t *testing.T) {
+func TestRefusedWriteOfABatchIsSubmittedAgainUnlessOvertaken(t *testing.T) {
 	site := startSite(t, Options{AnswerTimeout: testTimeout})
 	site.holdRequests()
-	client := site.dialServer(t, 0)
-	client.sendCommands("SET first 1")
-	client.sendCommands(append(slices.Repeat([]string{"SET filler 1"}, minBulkDepth-1), "SET a 1", "SET a 2", "SET b 1", "GET a")...)
-	writes := site.takeRequests(t, minBulkDepth+3)
-	for _, index := range []int{0, minBulkDepth, minBulkDepth + 1} {
-		writes[index].done(command.EncodeTryAgain("test"), false)
-	}
-	writes[minBulkDepth+2].done(command.EncodeUncertain("test"), false)
-	site.completeRequests(append(writes[1:minBulkDepth], site.takeRequests(t, 2)...)...)
-	client.expectReplies("+OK")
-	client.expectReplies(append(slices.Repeat([]string{"+OK"}, minBulkDepth-1), "-TRYAGAIN test", "+OK", "-UNCERTAIN test", "2")...)
-}
-
-func TestResubmittedWriteGetsNewTimeout(t *testing.T) {
-	site := startSite(t, Options{AnswerTimeout: testTimeout})
-	site.holdRequests()
-	client := site.dialServer(t, 0)
-	client.sendCommands(slices.Repeat([]string{"SET a 1"}, minBulkDepth+1)...)
-	writes := site.takeRequests(t, minBulkDepth+1)
-	p := &site.servers[0].listConnections()[0].pipeline
-	p.applyChange(func() { p.tail.receivedAt = p.tail.receivedAt.Add(-testTimeout * 9 / 10) })
-	site.completeRequests(writes[:minBulkDepth]...)
-	site.releaseRequests()
-	writes[minBulkDepth].done(command.EncodeTryAgain("test"), false)
-	client.expectReplies(slices.Repeat([]string{"+OK"}, minBulkDepth+1)...)
+	client, largeWrite := site.dialServer(t, 0), "SET filler "+strings.Repeat("v", minBatchSize/2)
+	client.sendCommands(largeWrite, largeWrite, "SET a 1", "SET a 2", "SET b 1", "GET a")
+	writes := site.takeRequests(t, 5)
+	writes[2].done(command.EncodeTryAgain("test"), false)
+	writes[3].done(command.EncodeTryAgain("test"), false)
+	writes[4].done(command.EncodeUncertain("test"), false)
+	site.completeRequests(append(writes[:2], site.takeRequests(t, 1)...)...)
+	client.expectReplies("+OK", "+OK", "-TRYAGAIN test; "+bulkModeRemedy, "+OK", "-UNCERTAIN test", "2")
 }
 
 func TestAlternatingWritesAndReadsAreAllInFlight(t *testing.T) {
@@ -214,19 +198,6 @@ func TestRepliesBehindWaitingReadPauseTheConnection(t *testing.T) {
 	client.expectReplies(append([]string{"nil"}, slices.Repeat([]string{value}, 150)...)...)
 }
 
-func TestSteadySenderWithSlowRepliesIsNoBulkLoad(t *testing.T) {
-	for interval, isExpectedBulk := range map[time.Duration]bool{10 * time.Millisecond: false, 100 * time.Microsecond: true} {
-		p, now := &pipeline{}, time.Now()
-		for ; p.depth < 3*minBulkDepth; p.depth++ {
-			p.burst.addRequests(1, now.Add(time.Duration(p.depth)*interval))
-		}
-		p.burst.addRequests(1, now.Add(time.Minute)) // Backpressure slows a bulk load without ending it.
-		if p.isBulk() != isExpectedBulk {
-			t.Errorf("isBulk is %t with a request every %v", p.isBulk(), interval)
-		}
-	}
-}
-
 func TestClientPriorityMarksLaterWrites(t *testing.T) {
 	site := startSite(t, Options{AnswerTimeout: testTimeout})
 	client := site.dialServer(t, 0)
@@ -242,13 +213,13 @@ func TestClientPriorityMarksLaterWrites(t *testing.T) {
 
 func TestPriorityFallsAsPipelineDeepens(t *testing.T) {
 	site := startSite(t, Options{AnswerTimeout: testTimeout})
-	client, largeWrite := site.dialServer(t, 0), "SET a "+strings.Repeat("v", minBulkSize/2)
+	client, largeWrite := site.dialServer(t, 0), "SET a "+strings.Repeat("v", minBatchSize/2)
 	site.holdRequests()
 	client.sendCommands(largeWrite, largeWrite, "SET a 1")
 	held := site.takeRequests(t, 3)
 	site.completeRequests(held[:2]...)
 	client.expectReplies("+OK", "+OK")
-	waitUntil(t, func() bool { return site.servers[0].memory.used.Load() < minBulkSize/2 })
+	waitUntil(t, func() bool { return site.servers[0].memory.used.Load() < minBatchSize/2 })
 	client.sendCommands("SET a 2", "SET b 1") // The pipeline is shallow again, but a write must not overtake one of its slot.
 	held = append(held, site.takeRequests(t, 2)...)
 	for index, expected := range []command.Priority{command.UnpipelinedPriority, command.BulkPriority, command.BulkPriority, command.BulkPriority, command.PipelinedPriority} {
@@ -268,7 +239,7 @@ func TestOnlyBatchesGetBulkPriority(t *testing.T) {
 	}
 	sendEvenly(4000)
 	require.False(t, detector.isActive())
-	detector.addRequests(minBulkDepth, now)
+	detector.addRequests(minBatchCount, now)
 	sendEvenly(1000)
 	require.True(t, detector.isActive())
 	sendEvenly(1100)
@@ -276,7 +247,8 @@ func TestOnlyBatchesGetBulkPriority(t *testing.T) {
 }
 
 func TestBulkWriteOutlastsTheAnswerTimeout(t *testing.T) {
-	site := startSite(t, Options{AnswerTimeout: 50 * time.Millisecond})
+	t.Parallel()
+	site := startSite(t, Options{AnswerTimeout: time.Second})
 	bulk, ordinary := site.dialServer(t, 0), site.dialServer(t, 0)
 	bulk.runScript("CLIENT PRIORITY LOW => +OK")
 	site.holdRequests()
@@ -286,5 +258,5 @@ func TestBulkWriteOutlastsTheAnswerTimeout(t *testing.T) {
 	held = append(held, site.takeRequests(t, 1)...)
 	site.completeRequests(held...)
 	bulk.expectReplies("+OK")
-	require.Equal(t, []time.Duration{retryPeriod, 0}, []time.Duration{held[0].request.ExtraTimeout, held[1].request.ExtraTimeout})
+	require.Equal(t, []time.Duration{bulkExtraTimeout, 0}, []time.Duration{held[0].request.ExtraTimeout, held[1].request.ExtraTimeout})
 }

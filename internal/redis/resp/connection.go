@@ -72,10 +72,9 @@ type connection struct {
 	skippedKeyCount int
 	// commandCount is updated once for each input, and may be read by any goroutine.
 	commandCount atomic.Uint64
-	// receivedAt is when the commands being executed were read. It is zero until one of them has to wait.
+	// receivedAt is when the commands being executed were read, or the backpressure before them ended. It is zero until
+	// one of them has to wait.
 	receivedAt time.Time
-	// backlogReceivedAt is the receivedAt of the input until backlogEndsAt, or until the socket is empty.
-	backlogReceivedAt, backlogEndsAt time.Time
 	session
 	access
 	routing  routingState
@@ -84,9 +83,9 @@ type connection struct {
 
 func newConnection(server *Server, transport net.Conn, id int64) *connection {
 	c := &connection{skippedKeyCount: drawSkipCount(), server: server, id: id, session: session{protocol: 2}}
-	c.socket.setTransport(transport, &server.options)
+	c.socket.setTransport(transport, server)
 	c.pipeline.server, c.pipeline.socket, c.pipeline.abandonment = server, &c.socket, &c.abandonment
-	c.abandonment = AbandonmentDetector{Socket: transport, Stalls: &server.stalls}
+	c.abandonment = AbandonmentDetector{Socket: transport, Stalls: &server.inputMonitor.Stalls}
 	c.routing.mapTime = server.getTime()
 	c.pipeline.queuedWrites.userCount, c.pipeline.waitingReads.userCount = &server.writerCount, &server.readerCount
 	c.pipeline.progress.L = &c.pipeline.mutex
@@ -125,14 +124,16 @@ func (c *connection) handleInput() (isFinished bool) {
 			c.waitStartedAt = time.Now()
 		}
 		if err == syscall.EAGAIN { //nolint:errorlint // It is never wrapped, and this is the hot path.
-			break
+			if c.socket.startWait() {
+				break
+			}
+			continue
 		}
 		c.isClosing = c.isClosing || err != nil
 		if size > inputBufferSize/2 {
 			c.yieldProcessor() // A bulk client must not hold the processor for a whole time slice.
 		}
 	}
-	c.backlogEndsAt = time.Time{}
 	c.reportInput(len(c.input) > 0)
 	c.releaseWorkspace()
 	return c.shouldStop()
@@ -179,7 +180,6 @@ func (c *connection) releaseWorkspace() {
 
 // consumeInput executes the commands that size more bytes of input complete, and sends their replies.
 func (c *connection) consumeInput(size int) {
-	c.pipeline.inputDelay.StartInput(len(c.input) > 0 || c.wasInputFull || c.pipeline.inputDelay.GetTotal() > 0 && c.pipeline.hasUnsentReply())
 	c.input = c.input[:len(c.input)+size]
 	c.wasInputFull = len(c.input) == cap(c.input)
 	unparsed := c.input
@@ -197,8 +197,8 @@ func (c *connection) consumeInput(size int) {
 			c.prefetcher.prepareCommand(c.parser.Arguments, unparsed, &c.server.options)
 		}
 		if len(c.parser.Arguments) > 0 {
-			if duration := c.pipeline.waitForCapacity(); duration > 0 {
-				c.restartTimeout(duration)
+			if c.pipeline.waitForCapacity() {
+				c.receivedAt = time.Time{}
 			}
 			c.executeCommand(c.parser.Arguments)
 			commandCount++

@@ -9,6 +9,7 @@ import (
 	"github.com/leasekv/leasekv/internal/base/wire"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 const (
@@ -18,34 +19,62 @@ const (
 	maxDeadlineMilliseconds = 1 << 42
 )
 
+// ParseClientDeadline parses the argument of CLIENT DEADLINE. Zero means no deadline.
+func ParseClientDeadline(argument []byte) (time.Duration, error) {
+	milliseconds, err := command.ParseInteger(argument)
+	if err != nil || milliseconds < 0 || milliseconds > maxDeadlineMilliseconds {
+		return 0, fmt.Errorf("ERR deadline is '%.128s', expected 0 to %d milliseconds", argument, maxDeadlineMilliseconds)
+	}
+	return time.Duration(milliseconds) * time.Millisecond, nil
+}
+
 // handleClientDeadline sets the node's elapsed time from which the connection's next writes are no longer accepted, so
 // that a client can abandon them safely. It replies with the current time, and whether the leaders enforce deadlines too.
 func (c *connection) handleClientDeadline(arguments [][]byte) error {
-	milliseconds, err := command.ParseInteger(arguments[2])
-	if err != nil || milliseconds < 0 || milliseconds > maxDeadlineMilliseconds {
-		return fmt.Errorf("ERR deadline is '%.128s', expected 0 to %d milliseconds", arguments[2], maxDeadlineMilliseconds)
+	deadline, err := ParseClientDeadline(arguments[2])
+	if err != nil {
+		return err
 	}
-	c.pipeline.clientDeadline = clock.Instant(time.Duration(milliseconds) * time.Millisecond)
+	c.pipeline.clientDeadline = clock.Instant(deadline)
 	c.appendArrayHeader(2)
 	c.output = command.AppendInteger(c.output, time.Duration(c.server.backend.ReadElapsedTime()).Milliseconds())
 	c.appendInteger(int(wire.EncodeBool(c.server.backend.GetCluster().HasClusterVersion(topology.ClusterVersion8))))
 	return nil
 }
 
-// getWriteDeadline returns the deadline of a write that is about to be submitted. It precedes any UNCERTAIN for pending.
-func (p *pipeline) getWriteDeadline(pending *pendingReply, request *command.Request) clock.Instant {
-	if request.ExtraTimeout > 0 { // Only the Backend answers it.
-		return pending.clientDeadline
-	}
-	if pending.inputDelay > p.server.options.AnswerTimeout*3/4 { // Its outcome would probably be unknown.
-		return 1
-	}
-	now := p.server.backend.ReadElapsedTime() // A pause before the next reading makes the deadline earlier.
-	deadline := max(now.Add(p.server.options.AnswerTimeout-deadlineMargin-pending.inputDelay-time.Since(pending.receivedAt)), 1)
-	return min(deadline, cmp.Or(pending.clientDeadline, clock.Never))
+// commandDeadline is fixed when a command is read. Neither a wait nor a resubmission changes it.
+type commandDeadline struct {
+	answerAt time.Time
+	// startBy is the last time at which a write is submitted. The outcome of a later one would probably be unknown.
+	startBy time.Time
+	// acceptBy is the Request.Deadline of a write, and precedes answerAt. clientDeadline is that of the client, or clock.Never.
+	acceptBy, clientDeadline clock.Instant
 }
 
-// isClientDeadlineNear reports whether a write that starts now would probably end as UNCERTAIN.
-func (p *pipeline) isClientDeadlineNear(pending *pendingReply) bool {
-	return pending.clientDeadline != 0 && p.server.backend.ReadElapsedTime().Add(p.server.options.AnswerTimeout/2) >= pending.clientDeadline
+func (d commandDeadline) canStartWrite() bool { return time.Until(d.startBy) > 0 }
+
+// getWriteStartTime returns the time from which the timeout of a write counts. Its client's timeout runs from the
+// sending, and a write that outlasts it can overwrite a later one. Only a client in bulk mode expects backpressure.
+func (c *connection) getWriteStartTime() time.Time {
+	if c.isBulkMode() {
+		return c.getReceiveTime()
+	}
+	return c.socket.arrivals.GetArrivalTime()
+}
+
+// computeDeadline returns the deadline of the command that is being executed.
+func (c *connection) computeDeadline(isWrite bool) commandDeadline {
+	startedAt, timeout := c.getReceiveTime(), c.server.options.AnswerTimeout
+	if isWrite {
+		startedAt = c.getWriteStartTime()
+	}
+	if c.pipeline.isBulkMode {
+		timeout *= protocol.BulkTimeoutFactor
+	}
+	d := commandDeadline{
+		answerAt: startedAt.Add(timeout), startBy: startedAt.Add(timeout * 3 / 4), clientDeadline: cmp.Or(c.getClientDeadline(isWrite), clock.Never),
+	}
+	now := c.server.backend.ReadElapsedTime() // A pause before the next reading makes the deadline earlier.
+	d.acceptBy = min(max(now.Add(time.Until(d.answerAt)-deadlineMargin), 1), d.clientDeadline)
+	return d
 }

@@ -64,7 +64,9 @@ func (c *connection) executeCommand(arguments [][]byte) {
 
 func (c *connection) replyWithError(commandName []byte, err error, isInWatchedTransaction bool) {
 	reply, spec := command.AppendError(nil, err), command.FindSpec(commandName)
-	if isInWatchedTransaction {
+	if spec != nil && spec.Name == "watch" && c.transaction == nil {
+		reply = ConvertWatchReply([][]byte{reply})
+	} else if isInWatchedTransaction {
 		reply = convertRefusalToAbort([][]byte{reply})
 	}
 	if c.mayResend() && protocol.ClassifyReply(reply).IsTransient() && spec != nil && (spec.FirstKey != 0 || spec.Name == "exec") {
@@ -198,9 +200,7 @@ func (c *connection) evaluateLocally(request *command.Request) []byte {
 // getReceiveTime reads the clock once per input, and never for input that consists of local reads.
 func (c *connection) getReceiveTime() time.Time {
 	if c.receivedAt.IsZero() {
-		if c.receivedAt = time.Now(); c.receivedAt.Before(c.backlogEndsAt) {
-			c.receivedAt = c.backlogReceivedAt
-		}
+		c.receivedAt = time.Now()
 	}
 	return c.receivedAt
 }
@@ -211,5 +211,8 @@ func (c *connection) submitRequests(merge func([][]byte) []byte, requests ...*co
 		request.User = c.getUserName()
 	}
 	c.isLastCommandWrite = c.mayResend() && !requests[0].IsReadOnly
-	return c.pipeline.enqueueRequests(requests, merge, c.getReceiveTime(), c.getClientDeadline(!requests[0].IsReadOnly), c.mayResend())
+	c.updateBulkMode()
+	pending := &pendingReply{merge: merge, receivedAt: c.getReceiveTime(), deadline: c.computeDeadline(!requests[0].IsReadOnly)}
+	c.pipeline.enqueueRequests(pending, requests, c.mayResend())
+	return pending
 }

@@ -31,14 +31,18 @@ func (c *connection) queryKeyspace(query func(context.Context, Keyspace) error) 
 		return errClockBehind
 	}
 	c.sendOutput()
+	hasNoRequest := func() bool { return len(c.pipeline.order.usages) == 0 }
+	if c.pipeline.isBulkMode && c.pipeline.waitUntil(hasNoRequest) { // Its writes can outlast keyspaceTimeout.
+		c.receivedAt = time.Time{}
+	}
 	ctx, cancel := context.WithDeadline(context.Background(), c.getReceiveTime().Add(keyspaceTimeout))
 	defer cancel()
-	hasWaited := c.pipeline.waitBeforeInput(func() bool { return len(c.pipeline.order.usages) == 0 }) > 0
+	hasWaited := c.pipeline.waitUntil(hasNoRequest)
 	if err := query(ctx, c.server.options.Keyspace); err != nil {
 		return fmt.Errorf("TRYAGAIN cannot enumerate keys: %w", err)
 	}
 	if hasWaited {
-		c.restartTimeout(time.Since(c.receivedAt))
+		c.receivedAt = time.Time{}
 	}
 	return nil
 }

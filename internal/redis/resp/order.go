@@ -30,43 +30,75 @@ type slotQueue struct {
 //
 // A read between two writes would make the second wait for the reply to the first. It becomes a logged read, which
 // is a write of all its keys.
+//
+// A refused write cannot be submitted again once a later write of its key has started. In bulk mode every task is
+// therefore exclusive: it runs alone on its keys. The commands that wait behind it share one task, as a transaction.
 type keyOrder struct {
 	usages map[string]*keyUsage
 	queues map[topology.Slot]*slotQueue
 	// changedQueues holds the queues whose first task may be able to start.
 	changedQueues []*slotQueue
 	lastSequence  uint64
+	// lastExclusiveQueue is the queue that the last exclusive task had to enter, or nil.
+	lastExclusiveQueue *slotQueue
+}
+
+// maxExclusiveQueueLength bounds the exclusive tasks that wait in one slot, because each takes a write latency.
+const maxExclusiveQueueLength = 3
+
+func (o *keyOrder) hasFullQueue() bool {
+	return o.lastExclusiveQueue != nil && len(o.lastExclusiveQueue.tasks) >= maxExclusiveQueueLength
 }
 
 func (o *keyOrder) hasKey(key []byte) bool { return o.usages[string(key)] != nil }
 
 // addRequest sets added.task, and reports whether that task starts at once. The caller then submits it before it
 // adds another request.
-func (o *keyOrder) addRequest(request *command.Request, added *part) (isStarted bool) {
-	if reader := o.findWaitingReader(request); reader != nil && reader.addRead(request, added) {
+func (o *keyOrder) addRequest(request *command.Request, added *part, isExclusive bool) (isStarted bool) {
+	if shared := o.joinWaitingTask(request, added); shared != nil {
 		for _, key := range request.Keys {
-			if usage := o.usages[string(key)]; usage == nil || usage.lastAdded != reader {
-				reader.keys = append(slices.Clip(reader.keys), key)
-				o.addUsage(reader, key)
+			if usage := o.usages[string(key)]; usage == nil || usage.lastAdded != shared {
+				shared.keys = append(shared.keys, key)
+				o.addUsage(shared, key)
 			}
 		}
 		return false
 	}
 	o.lastSequence++
-	t := &task{sequence: o.lastSequence, requests: []*command.Request{request}, parts: []*part{added}, keys: request.Keys}
+	t := &task{
+		sequence: o.lastSequence, requests: []*command.Request{request}, parts: []*part{added}, keys: slices.Clip(request.Keys),
+		isWrite: !request.IsReadOnly, isExclusive: isExclusive, size: request.GetSize(),
+	}
 	queue := o.queues[request.Slot]
-	added.task, isStarted = t, t.isReadOnly() || queue == nil || queue.writeCount == 0
+	added.task, isStarted = t, !t.isWrite || queue == nil || queue.writeCount == 0
 	for _, key := range request.Keys {
 		usage := o.addUsage(t, key)
-		isStarted = isStarted && (usage.taskCount == 1 || !t.isReadOnly() && usage.taskCount == usage.startedWriteCount+1)
+		isStarted = isStarted && (usage.taskCount == 1 || t.isWrite && !isExclusive && usage.taskCount == usage.startedWriteCount+1)
 	}
 	if isStarted {
 		t.setStarted(true)
-	} else {
-		queue = o.reserveQueue(t)
-		queue.tasks = append(queue.tasks, t)
+		return true
 	}
-	return isStarted
+	queue = o.reserveQueue(t)
+	if queue.tasks = append(queue.tasks, t); isExclusive {
+		o.lastExclusiveQueue = queue
+	}
+	return false
+}
+
+// joinWaitingTask returns the waiting task that has taken request, or nil.
+func (o *keyOrder) joinWaitingTask(request *command.Request, added *part) *task {
+	if reader := o.findWaitingReader(request); reader != nil && reader.addRead(request, added) {
+		return reader
+	}
+	queue := o.queues[request.Slot]
+	if queue == nil || len(queue.tasks) == 0 || request.IsReadOnly && !slices.ContainsFunc(request.Keys, o.hasKey) {
+		return nil
+	}
+	if last := queue.tasks[len(queue.tasks)-1]; last.addBulkRequest(request, added) {
+		return last
+	}
+	return nil
 }
 
 // findWaitingReader returns the latest task on the keys of a read, if that is a read which waits.
@@ -79,7 +111,7 @@ func (o *keyOrder) findWaitingReader(request *command.Request) (latest *task) {
 			latest = usage.lastAdded
 		}
 	}
-	if latest == nil || !latest.isReadOnly() || latest.isStarted || latest.isFinished {
+	if latest == nil || latest.isWrite || latest.isStarted || latest.isFinished {
 		return nil
 	}
 	return latest
@@ -107,7 +139,7 @@ func (o *keyOrder) reserveQueue(t *task) *slotQueue {
 	if o.queues[slot] == nil {
 		o.queues[slot] = &slotQueue{slot: slot}
 	}
-	if !t.isReadOnly() {
+	if t.isWrite {
 		o.queues[slot].writeCount++
 		o.markChanged(slot)
 	}
@@ -124,7 +156,7 @@ func (t *task) setStarted(isStarted bool) {
 	t.isStarted = isStarted
 	for _, usage := range t.usages {
 		switch {
-		case t.isReadOnly() && !t.isLogged:
+		case !t.isWrite && !t.isLogged:
 			usage.hasStartedRead = isStarted
 		case isStarted:
 			usage.startedWriteCount, usage.lastStarted = usage.startedWriteCount+1, t
@@ -141,7 +173,7 @@ func (o *keyOrder) drainQueues(startTask func(*task)) {
 		o.changedQueues = nil
 		for _, queue := range queues {
 			for t := queue.takeFirstTask(); t != nil; t = queue.takeFirstTask() {
-				if startTask(t); !t.isReadOnly() {
+				if startTask(t); t.isWrite {
 					queue.writeCount--
 				}
 			}
@@ -161,12 +193,12 @@ func (q *slotQueue) takeFirstTask() *task {
 		return nil
 	}
 	first := q.tasks[0]
-	followsWrite := first.isReadOnly() && slices.ContainsFunc(first.usages, func(usage *keyUsage) bool { return usage.startedWriteCount > 0 })
-	if first.isDelayed || followsWrite && q.writeCount == 0 ||
+	followsWrite := slices.ContainsFunc(first.usages, func(usage *keyUsage) bool { return usage.startedWriteCount > 0 })
+	if first.isDelayed || followsWrite && (first.isExclusive || q.writeCount == 0) ||
 		slices.ContainsFunc(first.usages, func(usage *keyUsage) bool { return usage.hasStartedRead }) {
 		return nil
 	}
-	first.isLogged = followsWrite
+	first.isLogged = followsWrite && !first.isWrite
 	q.tasks[0], q.tasks = nil, q.tasks[1:]
 	return first
 }

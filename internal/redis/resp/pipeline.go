@@ -26,19 +26,14 @@ type pendingReply struct {
 	// parts has one element per request. It is immutable once unfinishedCount is zero.
 	parts           []part
 	receivedAt      time.Time
-	inputDelay      time.Duration // It shortens the timeout of a write outside a bulk load.
+	deadline        commandDeadline
 	unfinishedCount int
 	// merge combines the parts. If it is nil, the only part is the reply.
 	merge       func(parts [][]byte) []byte
 	isLocalRead bool
 	// These belong to resendGuard.
 	isGuarded, forbidsResend bool
-	// retryDeadline is zero unless the command is a part of a bulk load.
-	retryDeadline time.Time
-	memorySize    int
-	writeSize     int // The result of getWriteSize, or zero for a read.
-	// clientDeadline is the result of getClientDeadline when the command was read.
-	clientDeadline clock.Instant
+	memorySize               int
 	// These are set when lastPart finishes the command.
 	lastPart  *part
 	duration  time.Duration
@@ -51,7 +46,6 @@ type pipeline struct {
 	server      *Server
 	socket      *socket
 	abandonment *AbandonmentDetector
-	inputDelay  InputDelay
 	// isBusy is set while any reply is unsent or any task unfinished. Only the connection's goroutine sets it, so when that goroutine
 	// finds it clear, no request is unfinished and no other goroutine writes to the socket.
 	isBusy         atomic.Bool
@@ -72,20 +66,19 @@ type pipeline struct {
 	redirection *queuedRedirection
 	// isSubmitting is set while a goroutine drains the queues of order.
 	isSubmitting bool
-	isTimerSet   bool
+	// timeoutTimer calls answerOverdueCommands at timeoutDueAt, unless that is zero.
+	timeoutTimer *time.Timer
+	timeoutDueAt time.Time
 	// queuedWrites is the size of the writes that wait for admission in the Backend, and waitingReads the number of its reads.
 	queuedWrites, waitingReads queueUsage
 	submittedCount             int // Of requests that the Backend has not answered.
 	delayedWriteCount          int
 	memoryTimer                *time.Timer
-	burst                      burstDetector // Since the pipeline was last idle.
-	writeBurst                 burstDetector // The same for write commands.
-	writeSize                  int           // Of the writes whose replies are unsent.
 	batches                    batchDetector
 	// bulkRequestCounts has the submitted requests of BulkPriority, which later writes to their slots must not overtake.
 	bulkRequestCounts map[topology.Slot]int
-	isLowPriority     bool
-	hasBulkBacklog    bool // Until the pipeline is idle.
+	// isBulkMode changes only while no request is unfinished, and only in the connection's goroutine.
+	isBulkMode bool
 
 	// hasWriteFailed belongs to the goroutine that flushes, or to that of the connection while isBusy is clear.
 	hasWriteFailed bool
@@ -113,12 +106,6 @@ func (p *pipeline) waitUntil(condition func() bool) (hasWaited bool) {
 	return hasWaited
 }
 
-func (p *pipeline) hasUnsentReply() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.head != nil
-}
-
 // hasUnfinishedRequest reports whether an unfinished request uses any of keys.
 func (p *pipeline) hasUnfinishedRequest(keys [][]byte) bool {
 	if !p.isBusy.Load() {
@@ -140,40 +127,34 @@ func (p *pipeline) enqueueReply(reply []byte, memorySize int) {
 }
 
 // enqueueRequests queues the reply to a command that consists of requests, and submits those that need not wait.
-func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]byte) []byte, receivedAt time.Time, clientDeadline clock.Instant, mayResend bool) *pendingReply {
-	pending := &pendingReply{
-		parts: make([]part, len(requests)), receivedAt: receivedAt, unfinishedCount: len(requests), merge: merge, isLocalRead: true,
-		clientDeadline: clientDeadline,
-	}
+func (p *pipeline) enqueueRequests(pending *pendingReply, requests []*command.Request, mayResend bool) {
+	pending.parts, pending.unfinishedCount, pending.isLocalRead = make([]part, len(requests)), len(requests), true
 	for index := range pending.parts {
 		pending.parts[index] = part{pending: pending, request: requests[index]}
 	}
-	hasBulkBacklog := len(requests) > MinBulkWriteCount && !requests[0].IsReadOnly && HasBulkBacklog(p.socket.Conn, p.getUnansweredWriteSize())
+	isLate := !requests[0].IsReadOnly && !pending.deadline.canStartWrite()
+	if isLate {
+		p.socket.arrivals.RecordExpiry()
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.hasBulkBacklog = p.hasBulkBacklog || hasBulkBacklog
-	if p.mayExtendWrite(clientDeadline) {
-		pending.retryDeadline = receivedAt.Add(retryPeriod)
-	} else if !requests[0].IsReadOnly {
-		pending.inputDelay = p.inputDelay.GetTotal()
-	}
 	if mayResend {
 		p.resends.addReply(pending, !requests[0].IsReadOnly)
 	}
-	p.burst.addRequests(len(requests), receivedAt)
-	p.batches.addRequests(len(requests), receivedAt)
-	if !requests[0].IsReadOnly {
-		p.writeBurst.addRequests(1, receivedAt)
-		pending.writeSize = getWriteSize(requests)
-		p.writeSize += pending.writeSize
-	}
+	p.batches.addRequests(len(requests), pending.receivedAt)
 	p.appendPending(pending)
-	p.scheduleTimeout(pending)
+	if isLate {
+		for index := range pending.parts {
+			p.answerPart(&pending.parts[index], EncodeLateWrite(p.isBulkMode), false)
+		}
+	} else {
+		p.scheduleTimeout(pending)
+	}
 	// A timeout may answer the command while the mutex is released.
 	for index := 0; index < len(requests) && pending.unfinishedCount > 0; index++ {
 		request, added := requests[index], &pending.parts[index]
 		p.chargeMemory(pending, request.GetSize())
-		if p.order.addRequest(request, added) {
+		if p.order.addRequest(request, added, p.isBulkMode) {
 			p.mutex.Unlock()
 			if len(requests) > 1 {
 				p.startTask(added.task) // Most slots of a split read can be read locally.
@@ -184,7 +165,6 @@ func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]b
 		}
 	}
 	p.reportProgress()
-	return pending
 }
 
 func (p *pipeline) appendPending(pending *pendingReply) {
@@ -231,8 +211,7 @@ func (p *pipeline) reportProgress() {
 		p.isFlushing = true
 		go p.flushReplies()
 	case p.head == nil && len(p.order.usages) == 0:
-		p.tail, p.order.usages, p.burst, p.bulkRequestCounts = nil, nil, burstDetector{}, nil
-		p.writeBurst, p.hasBulkBacklog = burstDetector{}, false
+		p.tail, p.order.usages, p.bulkRequestCounts = nil, nil, nil
 		p.isBusy.Store(false)
 	}
 	p.progress.Signal()
@@ -249,7 +228,6 @@ func (p *pipeline) flushReplies() {
 			// keyOrder may keep a finished task, which must not keep every later reply.
 			first := p.head
 			p.resends.removeReply(first)
-			p.writeSize -= first.writeSize
 			p.head, first.next, batch = first.next, nil, append(batch, first)
 			depth, memorySize = depth+len(first.parts), memorySize+first.memorySize
 		}
@@ -282,7 +260,6 @@ func (p *pipeline) writeReplies(batch []*pendingReply) {
 			replies[index] = protocol.ForbidResend(replies[index])
 		}
 	}
-	defer p.inputDelay.RecordSend(time.Now())
 	if p.socket.sendAll(replies) != nil {
 		// The stream now lacks replies, so nothing more may be sent on it.
 		p.hasWriteFailed = true

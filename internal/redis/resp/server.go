@@ -87,8 +87,8 @@ type Options struct {
 	// MaxTotalMemory is the size in bytes of requests and replies, over all connections, above which large
 	// ones are refused and pipelines stop reading. It defaults to 1 GiB.
 	MaxTotalMemory int
-	// AnswerTimeout bounds the time from reading a command to its answer, including the wait behind others.
-	// It defaults to 3.9 s.
+	// AnswerTimeout bounds the time from the arrival of a write, or the start of a read, to its answer, including the
+	// wait behind others. Bulk mode multiplies it by protocol.BulkTimeoutFactor. It defaults to 3.9 s.
 	AnswerTimeout time.Duration
 	// IsRestarted says that clients may have a slot map from before this process.
 	IsRestarted bool
@@ -109,12 +109,12 @@ type Options struct {
 
 // Server serves clients on any number of listeners. Its methods are safe for concurrent use.
 type Server struct {
-	backend   Backend
-	options   Options
-	startTime time.Time
-	memory    *memoryBudget
-	scopes    scopeTracker
-	stalls    StallMonitor
+	backend      Backend
+	options      Options
+	startTime    time.Time
+	memory       *memoryBudget
+	scopes       scopeTracker
+	inputMonitor InputMonitor
 	// getTime is the clock of slot map changes and redirections, and startTimer is its time.AfterFunc.
 	getTime    func() time.Time
 	startTimer func(time.Duration, func()) *time.Timer
@@ -178,7 +178,7 @@ func (s *Server) Serve(listener net.Listener, kind ClientKind) error {
 	s.mutex.Unlock()
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	go s.stalls.RecordHeartbeats(ctx)
+	go s.inputMonitor.SampleSockets(ctx)
 	for {
 		socket, err := listener.Accept()
 		switch {
@@ -223,7 +223,7 @@ func (s *Server) admitConnection(transport net.Conn, kind ClientKind) {
 // rejectConnection tells a client of the connection limit. Errors only mean that the client is gone.
 func (s *Server) rejectConnection(transport net.Conn) {
 	client := new(socket)
-	client.setTransport(transport, &s.options)
+	client.setTransport(transport, s)
 	if s.completeHandshake(client, rejectionTimeout) == nil {
 		// Clients recognize the first part of this text.
 		_ = client.sendAll(net.Buffers{fmt.Appendf(nil, "-ERR max number of clients reached: the limit is %d\r\n", s.options.MaxConnections)})

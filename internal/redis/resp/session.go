@@ -24,6 +24,7 @@ type session struct {
 	transaction        *transaction
 	watchSet           watchSet
 	clockLag           clockLag
+	priority           ClientPriority
 }
 
 // subcommand has an arity like that of command.Spec, which counts the command and the subcommand.
@@ -58,7 +59,7 @@ var clientSubcommands = subcommands{
 	"CACHING":  {3, (*connection).handleClientCaching},
 	"CLOCK":    {-2, (*connection).handleClientClock},
 	"DEADLINE": {3, (*connection).handleClientDeadline},
-	"PRIORITY": {3, (*connection).handleClientPriority},
+	"PRIORITY": {-2, (*connection).handleClientPriority},
 	// The server evicts neither keys nor clients, so these have nothing to turn off.
 	"NO-EVICT": {3, (*connection).acknowledgeCommand},
 	"NO-TOUCH": {3, (*connection).acknowledgeCommand},
@@ -169,7 +170,6 @@ func (c *connection) resetSession() {
 func (c *connection) handleReset([][]byte) error {
 	c.resetSession()
 	c.resetAccess()
-	c.pipeline.setLowPriority(false)
 	c.pipeline.clientDeadline = 0
 	c.pipeline.clockBound.Store(0)
 	c.output = command.AppendStatus(c.output, "RESET")
@@ -231,13 +231,4 @@ func (c *connection) handleClientTracking(arguments [][]byte) error {
 func (c *connection) handleClientCaching(arguments [][]byte) error {
 	c.isCachingRequested = command.NormalizeOption(arguments[2]) == "YES"
 	return protocol.ErrCaching
-}
-
-func (c *connection) handleClientPriority(arguments [][]byte) error {
-	priority := command.NormalizeOption(arguments[2])
-	if priority != "LOW" && priority != "NORMAL" {
-		return fmt.Errorf("ERR priority is '%.128s', expected LOW or NORMAL", arguments[2])
-	}
-	c.pipeline.setLowPriority(priority == "LOW")
-	return c.acknowledgeCommand(arguments)
 }

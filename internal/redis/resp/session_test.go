@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -16,7 +15,6 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 func TestExecFailsAfterWatchThatCachingRefused(t *testing.T) {
@@ -127,35 +125,44 @@ func TestLastRepeatOfExpiryOptionCounts(t *testing.T) {
 		TTL key => :-1`)
 }
 
-// redis-py returns such a connection to its pool without UNWATCH.
+// After an error, redis-py would return the connection to its pool without EXEC or UNWATCH.
 func TestFailedWatchDoesNotFailLaterTransaction(t *testing.T) {
 	site := startSite(t, Options{})
-	site.update(func() { site.isHolding, site.hasNoLease = true, true })
+	site.update(func() { site.hasNoLease = true })
 	client := site.dialServer(t, 0)
-	client.sendCommands("WATCH card")
-	site.refuseRequests(t, 1, command.EncodeClusterDown("cause"))
-	client.expectReplies("-CLUSTERDOWN cause")
-	site.releaseRequests()
-	client.runScript("MULTI => +OK\nSET other 1 => +QUEUED")
-	assert.Equal(knownissue.ExpectFailure(t, "exec-reports-false-conflict"), "[+OK]", client.runCommand("EXEC"))
+	startedAt := time.Now()
+	for _, script := range []string{"UNWATCH => +OK", "MULTI => +OK\nSET card 1 => +QUEUED\nEXEC => nil"} {
+		site.holdRequests()
+		client.sendCommands("WATCH card")
+		site.refuseRequests(t, 1, command.EncodeClusterDown("cause"))
+		client.expectReplies("+OK")
+		site.releaseRequests()
+		client.runScript(script)
+		client.runScript("MULTI => +OK\nSET other 1 => +QUEUED\nGET other => +QUEUED\nEXEC => [+OK 1]\nGET card => nil")
+	}
+	assert.GreaterOrEqual(t, time.Since(startedAt), FailedWatchDelay)
 }
 
 func TestWaitForUsersCountsTowardCommandsThatArriveMeanwhile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := &connection{workspace: new(workspace), server: NewServer(new(fakeBackend), Options{CheckUsersConfirmed: func(deadline time.Time) error {
-			time.Sleep(time.Until(deadline))
-			return command.Error("LOADING cause")
-		}})}
-		startedAt := time.Now()
-		for range 2 {
-			c.receivedAt = time.Time{}
-			require.Error(t, c.awaitCurrentUsers())
-		}
-		require.Equal(t, maxConfirmationWait, time.Since(startedAt))
-		time.Sleep(backlogPeriod)
-		c.receivedAt = time.Time{}
-		require.Equal(t, time.Now(), c.getReceiveTime())
+	users, err := security.NewUsers([]security.UserEntry{
+		{Name: "app", Role: security.RoleReadWrite, KeyPatterns: []string{"*"}, PasswordHashes: []security.PasswordHash{security.HashPassword("secret")}},
 	})
+	require.NoError(t, err)
+	deadlines := make(chan time.Time)
+	client := startSite(t, Options{Users: users, CheckUsersConfirmed: func(deadline time.Time) error {
+		if !deadline.IsZero() {
+			deadlines <- deadline
+			time.Sleep(2 * maxWakeDelay)
+		}
+		return command.Error("LOADING cause")
+	}}).dialServer(t, 0)
+	client.sendCommands("AUTH app secret", "GET card")
+	<-deadlines
+	client.sendCommands("WATCH card")
+	sentAt := time.Now()
+	require.Less(t, <-deadlines, sentAt.Add(maxWakeDelay+maxConfirmationWait))
+	client.expectReplies("+OK", "-LOADING cause", "+OK")
+	client.runScript("MULTI => +OK\nEXEC => nil")
 }
 
 // Valkey on x86-64 compares signed bytes, so the range is from -1 to 'm'.
@@ -184,27 +191,4 @@ func TestLoadingNodeCallsNoPasswordWrong(t *testing.T) {
 		site.dialClusterPort(t, 0).runScript("AUTH added secret => " + expected + "\nHELLO 3 AUTH added secret => " + expected + "\nGET card => -NOAUTH...")
 		require.EqualValues(t, 2, site.servers[0].GetStatistics().FailedLoginCount)
 	}
-}
-
-func TestWaitForUsersCountsTowardLaterPacket(t *testing.T) {
-	users, err := security.NewUsers([]security.UserEntry{newUserEntry("operator", security.RoleAdmin)})
-	require.NoError(t, err)
-	deadlines := make(chan time.Time, 2)
-	site := startSite(t, Options{Users: users, CheckUsersConfirmed: func(deadline time.Time) error {
-		if !deadline.IsZero() {
-			deadlines <- deadline
-			time.Sleep(2 * backlogPeriod)
-		}
-		return command.Error("LOADING cause")
-	}})
-	isDeadlineShared := false
-	for attempt := 0; attempt < 3 && !isDeadlineShared; attempt++ { // A stall of backlogPeriod separates the commands.
-		client := site.dialClusterPort(t, 0)
-		client.sendCommands("AUTH added secret")
-		firstDeadline := <-deadlines
-		client.sendCommands("AUTH added secret")
-		client.expectReplies("-LOADING cause", "-LOADING cause")
-		isDeadlineShared = firstDeadline.Equal(<-deadlines)
-	}
-	require.True(t, isDeadlineShared)
 }

@@ -3,7 +3,6 @@
 package resp
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -11,23 +10,21 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 // The Backend admits one write in each interval and refuses the others, as a leader does with large entries on slow links.
 func TestBulkPipelineOfSmallCommandsOutlastsSlowAdmission(t *testing.T) {
 	t.Parallel()
-	const interval, commandCount = 100 * time.Millisecond, 130
-	site := startSite(t, Options{AnswerTimeout: time.Minute})
+	const answerTimeout, interval, commandCount = 2 * time.Second, 100 * time.Millisecond, 130
+	site := startSite(t, Options{AnswerTimeout: answerTimeout})
 	site.holdRequests()
 	client := site.dialServer(t, 0)
-	var commands []string
-	for index := range commandCount {
-		commands = append(commands, fmt.Sprintf("EXPIRE key%d 3600", index))
-	}
-	client.sendCommands(commands...)
+	client.runScript("CLIENT PRIORITY LOW => +OK")
+	client.sendCommands(formatCommands("EXPIRE key%d 3600", commandCount)...)
 	held := site.takeRequests(t, commandCount)
-	for startedAt := time.Now(); len(held) > 0 || time.Since(startedAt) < retryPeriod+time.Second; {
+	for startedAt := time.Now(); len(held) > 0 || time.Since(startedAt) < protocol.BulkTimeoutFactor*answerTimeout; {
 		if len(held) > 0 {
 			site.completeRequests(held[0])
 			for _, write := range held[1:] {

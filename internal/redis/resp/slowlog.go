@@ -86,7 +86,7 @@ func (t *task) getWaitCause(duration time.Duration, isLocal bool) string {
 		return "earlier commands of its connection"
 	case t.isLogged:
 		return "the log, behind a write of its connection"
-	case !t.isReadOnly():
+	case t.isWrite:
 		return "admission, commit and release of the write"
 	case isLocal:
 		return "a write in progress, or another node of this site"

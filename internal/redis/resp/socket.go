@@ -25,6 +25,9 @@ type socket struct {
 	descriptor int
 	handshake  *handshakeTransport // Nil outside the TLS handshake.
 	isPolled   bool
+	arrivals   *ArrivalTracker
+	// readStartedAt precedes the last system call that read the socket.
+	readStartedAt time.Time
 	// A drained socket needs no read that fails with EAGAIN: any later event signals readiness again.
 	// isDrained misses an earlier reset, which a successful write, hasSent, rules out.
 	isDrained, hasSent bool
@@ -37,8 +40,10 @@ type socket struct {
 	backlog []byte
 }
 
-func (s *socket) setTransport(transport net.Conn, options *Options) {
-	s.Conn, s.writeTimeout = transport, options.WriteTimeout
+// setTransport must be followed by closeGracefully.
+func (s *socket) setTransport(transport net.Conn, server *Server) {
+	options := &server.options
+	s.Conn, s.writeTimeout, s.arrivals = transport, options.WriteTimeout, server.inputMonitor.TrackSocket(transport)
 	if options.TLSConfig != nil {
 		s.encrypted = tls.Server(s, options.TLSConfig)
 	}
@@ -57,7 +62,6 @@ func (s *socket) poll(handleInput func() (isFinished bool)) {
 			s.descriptor, s.isPolled = int(descriptor), true
 			enableDrainReports(s.descriptor)
 		}
-		s.isDrained = false
 		return handleInput()
 	})
 	s.isPolled = false
@@ -74,16 +78,28 @@ func (s *socket) receive(buffer []byte) (int, error) {
 // Read implements net.Conn. crypto/tls resumes after EAGAIN, as it does after a deadline.
 func (s *socket) Read(buffer []byte) (size int, err error) {
 	if s.handshake != nil {
-		return s.handshake.Read(buffer)
+		s.arrivals.StartWait(time.Now()) // No command precedes the end of the handshake.
+		size, err = s.handshake.Read(buffer)
+		s.arrivals.RecordRead(size, time.Now())
+		return size, err
 	}
 	if s.isDrained && s.hasSent {
 		return 0, syscall.EAGAIN
 	}
-	s.hasSent = false
+	s.hasSent, s.readStartedAt = false, time.Now()
 	if size, s.isDrained, err = receiveBytes(s.descriptor, buffer); size == 0 && err == nil {
 		return 0, io.EOF
 	}
+	if size > 0 {
+		s.arrivals.RecordRead(size, s.readStartedAt)
+	}
 	return size, err
+}
+
+// startWait follows syscall.EAGAIN. If it returns false, the caller must call receive again.
+func (s *socket) startWait() (mayWait bool) {
+	s.isDrained = false
+	return s.arrivals.StartWait(s.readStartedAt)
 }
 
 // sendNow sends replies inside poll, in one system call and without blocking. No other goroutine may be sending.
@@ -145,6 +161,7 @@ func (s *socket) sendAll(replies net.Buffers) error {
 // closeGracefully waits for the client to close its side: closing a socket that has unread input resets the
 // connection, which can discard the last replies. Errors only mean that the client is gone.
 func (s *socket) closeGracefully() {
+	s.arrivals.StopTracking()
 	if s.encrypted != nil {
 		_ = s.encrypted.CloseWrite()
 	}

@@ -1,7 +1,6 @@
 package resp
 
 import (
-	"crypto/tls"
 	"net"
 	"syscall"
 	"time"
@@ -50,9 +49,6 @@ func sendBytes(descriptor int, data []byte) (int, error) {
 
 // controlSocket calls control unless the socket is closed, or connection has none.
 func controlSocket(connection net.Conn, control func(descriptor int)) (isSocket bool) {
-	if encrypted, hasTLS := connection.(*tls.Conn); hasTLS {
-		connection = encrypted.NetConn()
-	}
 	socket, isSocket := connection.(syscall.Conn)
 	if !isSocket {
 		return false
@@ -66,20 +62,17 @@ func controlSocket(connection net.Conn, control func(descriptor int)) (isSocket 
 func readSocketState(connection net.Conn) socketState {
 	state := socketState{isClosed: true} // These calls fail only if the socket is closed.
 	isSocket := controlSocket(connection, func(descriptor int) {
-		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			state.isClosed, state.inputAge = info.State != unix.BPF_TCP_ESTABLISHED, time.Duration(info.Last_data_recv)*time.Millisecond
-			state.isReset, state.timeoutCount = info.State == unix.BPF_TCP_CLOSE, int(max(info.Retransmits, info.Probes))
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err != nil {
+			return
 		}
+		state.isClosed, state.inputAge = info.State != unix.BPF_TCP_ESTABLISHED, time.Duration(info.Last_data_recv)*time.Millisecond
+		state.isReset, state.timeoutCount = info.State == unix.BPF_TCP_CLOSE, int(max(info.Retransmits, info.Probes))
+		state.receivedSize, state.outputAge = info.Bytes_received, time.Duration(info.Last_data_sent)*time.Millisecond
 		state.unreadSize, _ = unix.IoctlGetInt(descriptor, unix.SIOCINQ)
+		bufferSize, _ := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF)
+		state.hasOpenWindow = state.unreadSize < bufferSize/4 // The kernel's overhead can take half of the buffer.
 	})
 	state.isClosed = state.isClosed && isSocket
 	return state
-}
-
-// growReceiveBuffer makes room for size bytes. Unlike SO_RCVBUF, a brief SO_RCVLOWAT keeps the automatic tuning.
-func growReceiveBuffer(connection net.Conn, size int) {
-	controlSocket(connection, func(descriptor int) {
-		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, size)
-		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
-	})
 }

@@ -23,5 +23,3 @@ func sendBytes(descriptor int, data []byte) (int, error) { return syscall.Write(
 
 // readSocketState reports nothing: only Linux has the age of the input.
 func readSocketState(net.Conn) socketState { return socketState{} }
-
-func growReceiveBuffer(net.Conn, int) {}

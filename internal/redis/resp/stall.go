@@ -1,17 +1,15 @@
 package resp
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
-const (
-	// minStallDuration is below the timeout of any writer, which must exceed 4 s.
-	minStallDuration   = 3 * time.Second
-	stallCheckInterval = 250 * time.Millisecond
-)
+// minStallDuration is below the timeout of any writer, which must exceed protocol.AnswerTimeout.
+const minStallDuration = protocol.AnswerTimeout * 3 / 4
 
 // StallMonitor detects that the process has not run for minStallDuration. Its methods are safe for concurrent use.
 type StallMonitor struct {
@@ -20,17 +18,6 @@ type StallMonitor struct {
 }
 
 type stallState struct{ ranAt, resumedAt time.Time }
-
-// RecordHeartbeats runs until ctx ends. No stall is detected before its call.
-func (m *StallMonitor) RecordHeartbeats(ctx context.Context) {
-	for ticks := time.Tick(stallCheckInterval); ctx.Err() == nil; {
-		m.recordHeartbeat()
-		select {
-		case <-ticks:
-		case <-ctx.Done():
-		}
-	}
-}
 
 func (m *StallMonitor) recordHeartbeat() (resumedAt time.Time) {
 	m.mutex.Lock()

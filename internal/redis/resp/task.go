@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,8 +15,9 @@ import (
 const timeoutResolution = 20 * time.Millisecond
 
 var (
-	replyTimeout      = command.EncodeTryAgain("timeout while the command was queued")
-	replyWriteTimeout = command.EncodeUncertain("timeout after waiting behind earlier commands of this connection")
+	replyTimeout         = command.EncodeTryAgain("timeout while the command was queued")
+	replyCombinedFailure = command.EncodeTryAgain("the read was combined with other commands of this connection, which failed")
+	replyWriteTimeout    = command.EncodeUncertain("timeout after waiting behind earlier commands of this connection")
 )
 
 // part is the share of one request in the reply to a command.
@@ -31,26 +33,30 @@ type part struct {
 
 // task is one call of the Backend: a write, or reads that are answered from one state of their keys.
 type task struct {
-	// requests holds one write, or distinct reads of one slot. They are fixed once isStarted is set.
+	// requests holds one write, or distinct reads of one slot. In an exclusive task any commands of the slot may follow
+	// the write, each with one element of parts. They are fixed while isStarted is set.
 	requests []*command.Request
 	parts    []*part
 	sequence uint64
 	// usages has the element of keyOrder for each of keys.
 	keys   [][]byte
 	usages []*keyUsage
+	// isWrite is set if the task began with a write.
+	isWrite bool
 	// isStarted is set while the Backend has the task.
 	isStarted, isFinished bool
 	// isLogged marks reads that are submitted as a write, and so are never answered locally.
 	isLogged bool
 	// isDelayed marks a refused write until it may be submitted again.
 	isDelayed bool
-	// firstReceivedAt is zero until the write is resubmitted.
-	firstReceivedAt time.Time
+	// isExclusive marks a task of bulk mode, which runs alone on its keys. size is that of its requests.
+	isExclusive bool
+	size        int
+	// maxBatchCount, unless it is zero, limits the requests of one submission.
+	maxBatchCount int
 	// queuedTime is the wait in keyOrder.
 	queuedTime time.Duration
 }
-
-func (t *task) isReadOnly() bool { return t.requests[0].IsReadOnly }
 
 // addRead makes a task that has not started answer another read, if it can.
 func (t *task) addRead(request *command.Request, added *part) bool {
@@ -66,9 +72,22 @@ func (t *task) addRead(request *command.Request, added *part) bool {
 	return true
 }
 
+// getBatchCount returns how many of the first requests are submitted together.
+func (t *task) getBatchCount() int {
+	return min(len(t.requests), cmp.Or(t.maxBatchCount, len(t.requests)))
+}
+
+// getDeadline returns the earliest deadline of a task with a write, and the latest of one with only reads.
+func (t *task) getDeadline() commandDeadline {
+	if !t.isWrite {
+		return t.parts[len(t.parts)-1].pending.deadline
+	}
+	return t.parts[0].pending.deadline
+}
+
 func (t *task) buildRequest() (request *command.Request, err error) {
-	if request = t.requests[0]; len(t.requests) > 1 {
-		request, err = command.CombineReads(t.requests)
+	if request = t.requests[0]; t.getBatchCount() > 1 {
+		request, err = command.CombineRequests(t.requests[:t.getBatchCount()])
 	}
 	if err == nil && t.isLogged {
 		return command.NewLoggedRead(request)
@@ -80,15 +99,12 @@ func (p *pipeline) submitTask(t *task, request *command.Request) {
 	p.mutex.Lock()
 	if request.QueueObserver == nil { // A request is immutable once submitted.
 		request.Priority, request.QueueObserver = p.getPriority(request.Slot), p
-		if request.Priority.IsBulk() && !t.parts[0].pending.retryDeadline.IsZero() {
-			request.ExtraTimeout = retryPeriod // Unlike a refusal, UNCERTAIN allows no second attempt.
+		if request.Priority == command.LowPriority {
+			request.ExtraTimeout = bulkExtraTimeout
 		}
-	}
-	if !request.IsReadOnly {
-		request.Deadline = p.getWriteDeadline(t.parts[len(t.parts)-1].pending, request)
-	}
-	if !t.firstReceivedAt.IsZero() {
-		request.Age = time.Since(t.firstReceivedAt)
+		if !request.IsReadOnly {
+			request.Deadline = t.getDeadline().acceptBy
+		}
 	}
 	if request.IsReadOnly {
 		request.ClockBound = p.getUnreachedClockBound()
@@ -99,8 +115,11 @@ func (p *pipeline) submitTask(t *task, request *command.Request) {
 		// This runs under the Backend's locks, so it leaves I/O and submission to other goroutines.
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		if p.countSubmission(request, -1); string(reply) == command.ExpiryRefusal || !p.retryBulkWrite(t, reply) {
-			p.answerTask(t, request.ConvertReply(reply), isLocal)
+		p.countSubmission(request, -1)
+		if reply = request.ConvertReply(reply); !t.isWrite {
+			p.answerTask(t, reply, isLocal)
+		} else {
+			p.handleWriteReply(t, request.Priority, reply)
 		}
 	})
 }
@@ -121,11 +140,14 @@ func (p *pipeline) countSubmission(request *command.Request, delta int) {
 // startTask reads locally if it can, and otherwise submits.
 func (p *pipeline) startTask(t *task) {
 	request, err := t.buildRequest()
-	if err != nil {
+	switch {
+	case err != nil && t.isWrite:
+		p.applyChange(func() { p.handleWriteReply(t, command.LowPriority, command.AppendError(nil, err)) })
+		return
+	case err != nil:
 		p.finishTask(t, command.AppendError(nil, err), false)
 		return
-	}
-	if !request.IsReadOnly {
+	case t.isWrite || t.isLogged:
 		p.submitTask(t, request)
 		return
 	}
@@ -138,15 +160,13 @@ func (p *pipeline) startTask(t *task) {
 	p.submitTask(t, request)
 }
 
-// hasTimeToStart is false for a write that has used most of its time, because its outcome would probably be unknown.
-func (p *pipeline) hasTimeToStart(t *task) bool {
-	last := t.parts[len(t.parts)-1]
-	return last.reply == nil && (t.isReadOnly() || time.Since(last.pending.receivedAt) < p.server.options.AnswerTimeout*3/4)
-}
-
 func (p *pipeline) startQueuedTask(t *task) {
-	if !p.hasTimeToStart(t) {
+	if !t.isWrite && t.parts[len(t.parts)-1].reply != nil {
 		p.answerTask(t, replyTimeout, false)
+		return
+	}
+	if t.isWrite && !t.getDeadline().canStartWrite() {
+		p.answerTask(t, EncodeLateWrite(p.isBulkMode), false)
 		return
 	}
 	t.setStarted(true)
@@ -163,18 +183,27 @@ func (p *pipeline) finishTask(t *task, reply []byte, isLocal bool) {
 }
 
 func (p *pipeline) answerTask(t *task, reply []byte, isLocal bool) {
-	var replies [][]byte
-	if len(t.requests) > 1 && !protocol.IsErrorReply(reply) {
-		replies = protocol.SplitArrayReply(reply)
-	}
-	for _, answered := range t.parts {
-		if replies != nil {
-			reply = replies[answered.requestIndex]
-		}
-		p.answerPart(answered, reply, isLocal)
-	}
+	p.answerParts(t.parts, len(t.requests) > 1, reply, isLocal)
 	p.order.removeTask(t)
 	p.reportProgress()
+}
+
+// answerParts distributes the reply to one submission. If isCombined is set, that was a transaction.
+func (p *pipeline) answerParts(parts []*part, isCombined bool, reply []byte, isLocal bool) {
+	var replies [][]byte
+	if isCombined && !protocol.IsErrorReply(reply) {
+		replies = protocol.SplitArrayReply(reply)
+	}
+	for _, answered := range parts {
+		switch {
+		case replies != nil:
+			p.answerPart(answered, replies[answered.requestIndex], isLocal)
+		case isCombined && answered.request.IsReadOnly && !protocol.ClassifyReply(reply).IsTransient():
+			p.answerPart(answered, replyCombinedFailure, false)
+		default:
+			p.answerPart(answered, reply, isLocal)
+		}
+	}
 }
 
 // answerPart does nothing after a timeout has answered the part.
@@ -182,7 +211,7 @@ func (p *pipeline) answerPart(answered *part, reply []byte, isLocal bool) {
 	if answered.reply != nil {
 		return
 	}
-	pending, isReadOnly := answered.pending, answered.task != nil && answered.task.isReadOnly()
+	pending, isReadOnly := answered.pending, answered.task != nil && !answered.task.isWrite
 	if len(reply) > largeReplySize {
 		reply = p.limitReply(isReadOnly, reply)
 	}
@@ -203,9 +232,11 @@ func (p *pipeline) answerPart(answered *part, reply []byte, isLocal bool) {
 
 // scheduleTimeout makes answerOverdueCommands run when pending is overdue, unless it runs earlier.
 func (p *pipeline) scheduleTimeout(pending *pendingReply) {
-	if !p.isTimerSet {
-		p.isTimerSet = true
-		time.AfterFunc(max(timeoutResolution, p.server.options.AnswerTimeout-time.Since(pending.receivedAt)), p.answerOverdueCommands)
+	if dueAt := pending.deadline.answerAt; p.timeoutDueAt.IsZero() || dueAt.Before(p.timeoutDueAt) {
+		if p.timeoutTimer != nil {
+			p.timeoutTimer.Stop()
+		}
+		p.timeoutDueAt, p.timeoutTimer = dueAt, time.AfterFunc(max(timeoutResolution, time.Until(dueAt)), p.answerOverdueCommands)
 	}
 }
 
@@ -213,19 +244,17 @@ func (p *pipeline) scheduleTimeout(pending *pendingReply) {
 func (p *pipeline) answerOverdueCommands() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.isTimerSet = false
+	p.timeoutDueAt = time.Time{}
 	for pending := p.head; pending != nil; pending = pending.next {
-		if pending.unfinishedCount > 0 && time.Since(pending.receivedAt) < p.server.options.AnswerTimeout {
+		if pending.unfinishedCount > 0 && time.Until(pending.deadline.answerAt) > 0 {
 			p.scheduleTimeout(pending)
 			break
 		}
 		for index := range pending.parts {
 			switch overdue := &pending.parts[index]; {
 			case overdue.reply != nil:
-			case overdue.task != nil && overdue.task.isStarted && !overdue.task.isReadOnly():
-				if overdue.request.ExtraTimeout == 0 {
-					p.answerPart(overdue, replyWriteTimeout, false)
-				}
+			case overdue.task != nil && overdue.task.isStarted && !overdue.request.IsReadOnly:
+				p.answerPart(overdue, replyWriteTimeout, false)
 			default:
 				p.answerPart(overdue, replyTimeout, false)
 			}

@@ -3,6 +3,7 @@ package resp
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/redis/command"
@@ -11,6 +12,10 @@ import (
 
 // argumentOverhead approximates the bytes of bookkeeping for one retained argument.
 const argumentOverhead = 48
+
+// FailedWatchDelay is the minimum time from the arrival of EXEC to its reply after a failed WATCH. It limits the rate of a
+// client that repeats its transaction throughout an outage.
+const FailedWatchDelay = 100 * time.Millisecond
 
 // transaction holds the commands between MULTI and EXEC.
 type transaction struct {
@@ -113,6 +118,8 @@ func (c *connection) handleExec([][]byte) error {
 	case err != nil:
 		return err
 	case c.watchSet.hasFailed:
+		c.sendOutput()
+		time.Sleep(FailedWatchDelay - time.Since(c.socket.arrivals.GetArrivalTime()))
 		c.output = command.AppendNullArray(c.output, c.protocol)
 	case len(request.Keys) == 0:
 		c.output = append(c.output, request.Evaluate(nil, clock.Unbounded).Reply...)
@@ -169,14 +176,14 @@ func (c *connection) handleWatch(arguments [][]byte) error {
 	}
 	reply := c.evaluateLocally(request)
 	if reply != nil {
-		c.output = append(c.output, hideVersions([][]byte{reply})...)
+		c.output = append(c.output, ConvertWatchReply([][]byte{reply})...)
 	} else {
-		pending := c.submitRequests(hideVersions, request)
+		pending := c.submitRequests(ConvertWatchReply, request)
 		c.pipeline.waitUntil(func() bool { return pending.unfinishedCount == 0 })
 		reply = pending.parts[0].reply
 	}
 	watches, err := command.ParseWatchReply(keys, reply)
-	c.watchSet.hasFailed = c.watchSet.hasFailed || err != nil // The client already has the error reply.
+	c.watchSet.hasFailed = c.watchSet.hasFailed || err != nil
 	if c.watchSet.renewer == nil {
 		c.watchSet.renewer = &watchRenewer{server: c.server}
 	}
@@ -193,8 +200,11 @@ func (c *connection) handleWatch(arguments [][]byte) error {
 	return nil
 }
 
-func hideVersions(parts [][]byte) []byte {
-	if protocol.IsErrorReply(parts[0]) {
+// ConvertWatchReply returns the client's reply to WATCH, which hides the versions. It hides a transient refusal too,
+// which only makes EXEC return nil: after an error, a library would return the connection to its pool without UNWATCH,
+// and the next transaction on it would fail.
+func ConvertWatchReply(parts [][]byte) []byte {
+	if outcome := protocol.ClassifyReply(parts[0]); outcome != protocol.Succeeded && !outcome.IsTransient() {
 		return parts[0]
 	}
 	return []byte(command.ReplyOK)

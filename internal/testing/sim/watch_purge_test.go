@@ -4,13 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
-func TestPurgedDeletionOfOtherKeyAbortsNoTransaction(t *testing.T) {
+// After the purge, the stores equal those of an execution that set and deleted the watched key, which EXEC must not miss.
+func TestPurgedDeletionAbortsUnrenewedWatchOfAbsentKey(t *testing.T) {
 	var isAborted bool
 	result := runScript(1, getTraceOutput(), getScenarioSettings(3, 1), func(s *simulation) {
 		s.waitUntilServing()
@@ -26,5 +24,5 @@ func TestPurgedDeletionOfOtherKeyAbortsNoTransaction(t *testing.T) {
 		})
 	})
 	require.Nil(t, result.Violation)
-	assert.False(knownissue.ExpectFailure(t, "exec-reports-false-conflict"), isAborted)
+	require.True(t, isAborted)
 }

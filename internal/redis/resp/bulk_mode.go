@@ -1,0 +1,149 @@
+package resp
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
+)
+
+// Only the client or its user selects bulk mode. It prolongs the deadline of writes, which is safe only if the client's
+// timeout allows for it, and no traffic pattern shows that.
+
+// ClientPriority is the argument of a connection's last CLIENT PRIORITY. If it is empty, the user decides the mode.
+type ClientPriority string
+
+// LowClientPriority selects bulk mode, and NormalClientPriority ends it.
+const (
+	LowClientPriority    ClientPriority = "LOW"
+	NormalClientPriority ClientPriority = "NORMAL"
+)
+
+const (
+	// bulkExtraTimeout is the Request.ExtraTimeout of bulk mode. Unlike a refusal, UNCERTAIN allows no second attempt.
+	bulkExtraTimeout = protocol.BulkTimeoutFactor * protocol.AnswerTimeout / 2
+	// These limit the waiting commands of a slot that share one transaction.
+	maxCombinedCount = 1024
+	maxCombinedSize  = 256 << 10
+
+	bulkModeRemedy = "for a bulk load, send CLIENT PRIORITY LOW first, or log in as a user with the bulk attribute, such as loader"
+)
+
+var (
+	replyLateWrite     = command.EncodeTryAgain("timeout before the write could start; " + bulkModeRemedy)
+	replyLateBulkWrite = command.EncodeTryAgain("timeout before the write could start")
+)
+
+// EncodeLateWrite returns the refusal of a write that has used too much of its timeout to start. The result is immutable.
+func EncodeLateWrite(isBulkMode bool) []byte {
+	if isBulkMode {
+		return replyLateBulkWrite
+	}
+	return replyLateWrite
+}
+
+// ParseClientPriority parses the argument of CLIENT PRIORITY.
+func ParseClientPriority(argument []byte) (ClientPriority, error) {
+	priority := ClientPriority(command.NormalizeOption(argument))
+	if priority != LowClientPriority && priority != NormalClientPriority {
+		return "", fmt.Errorf("ERR priority is '%.128s', expected LOW or NORMAL", argument)
+	}
+	return priority, nil
+}
+
+// handleClientPriority sets the priority, or without an argument replies with the effective one.
+func (c *connection) handleClientPriority(arguments [][]byte) error {
+	switch {
+	case len(arguments) > 3:
+		return command.NewArityError("client|priority")
+	case len(arguments) == 3:
+		priority, err := ParseClientPriority(arguments[2])
+		if err != nil {
+			return err
+		}
+		c.priority = priority
+		return c.acknowledgeCommand(arguments)
+	default:
+		c.output = AppendPriority(c.output, c.isBulkMode())
+		return nil
+	}
+}
+
+// AppendPriority appends the reply to CLIENT PRIORITY without an argument.
+func AppendPriority(buffer []byte, isBulkMode bool) []byte {
+	if isBulkMode {
+		return command.AppendStatus(buffer, string(LowClientPriority))
+	}
+	return command.AppendStatus(buffer, string(NormalClientPriority))
+}
+
+func (c *connection) isBulkMode() bool {
+	return c.priority == LowClientPriority
+}
+
+// updateBulkMode precedes each submission. A change waits for the requests in progress, because writes of different
+// priorities keep no order.
+func (c *connection) updateBulkMode() {
+	if p, isBulkMode := &c.pipeline, c.isBulkMode(); isBulkMode != p.isBulkMode {
+		p.waitUntil(func() bool { return len(p.order.usages) == 0 })
+		p.applyChange(func() { p.isBulkMode = isBulkMode })
+		c.receivedAt = time.Time{}
+	}
+}
+
+// addBulkRequest makes an exclusive write that waits answer a later command of its slot too, if it can.
+func (t *task) addBulkRequest(request *command.Request, added *part) bool {
+	if !t.isExclusive || !t.isWrite || !command.CanCombine(t.requests[0], request) ||
+		len(t.requests) == maxCombinedCount || len(t.keys)+len(request.Keys) > command.MaxKeyCount || t.size+request.GetSize() > maxCombinedSize ||
+		added.pending.deadline.clientDeadline < t.getDeadline().clientDeadline {
+		return false
+	}
+	added.task, added.requestIndex = t, len(t.requests)
+	t.requests, t.parts, t.size = append(t.requests, request), append(t.parts, added), t.size+request.GetSize()
+	return true
+}
+
+// handleWriteReply answers the submitted requests of t, or queues them again if they had no effect and have time left.
+func (p *pipeline) handleWriteReply(t *task, priority command.Priority, reply []byte) {
+	switch outcome, batchCount := protocol.ClassifyReply(reply), t.getBatchCount(); {
+	case outcome == protocol.Overloaded && priority.IsBulk() && p.canResubmit(t) && p.order.requeueWrite(t):
+		p.delayTask(t)
+	case outcome == protocol.Overloaded && priority == command.BulkPriority:
+		p.answerTask(t, fmt.Appendf(nil, "%s; %s\r\n", bytes.TrimSpace(reply), bulkModeRemedy), false)
+	case outcome == protocol.Rejected && batchCount > 1: // The transaction exceeds a limit on values or replies.
+		t.maxBatchCount = batchCount / 2
+		p.order.requeueWrite(t) // It cannot fail for an exclusive task.
+		p.reportProgress()
+	case batchCount < len(t.requests):
+		p.answerParts(t.parts[:batchCount], batchCount > 1, reply, false)
+		t.requests, t.parts = t.requests[batchCount:], t.parts[batchCount:]
+		for index, remaining := range t.parts {
+			remaining.requestIndex = index
+		}
+		p.order.requeueWrite(t)
+		p.reportProgress()
+	default:
+		p.answerTask(t, reply, false)
+	}
+}
+
+// canResubmit is false if a write that waits for admission again would probably end as UNCERTAIN.
+func (p *pipeline) canResubmit(t *task) bool {
+	deadline, minRemainingTime := t.getDeadline(), p.server.options.AnswerTimeout/2
+	return deadline.canStartWrite() && time.Until(deadline.answerAt) > minRemainingTime &&
+		p.server.backend.ReadElapsedTime().Add(minRemainingTime) < deadline.clientDeadline && !p.isInputStopped.Load()
+}
+
+// delayTask keeps a queued task from starting for retryDelay.
+func (p *pipeline) delayTask(t *task) {
+	t.isDelayed = true
+	p.delayedWriteCount++
+	time.AfterFunc(retryDelay, func() {
+		p.applyChange(func() {
+			t.isDelayed, p.delayedWriteCount = false, p.delayedWriteCount-1
+			p.order.markChanged(t.requests[0].Slot)
+		})
+	})
+}

@@ -1,0 +1,102 @@
+package resp
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/redis/command"
+)
+
+func (b *fakeBackend) answerHeldRequests(answer func(submission)) {
+	var held []submission
+	b.update(func() { held, b.held = b.held, nil })
+	for _, s := range held {
+		answer(s)
+	}
+}
+
+func (s *testSite) dialInBulkMode(t *testing.T) *testClient {
+	client := s.dialServer(t, 0)
+	client.runScript("CLIENT PRIORITY => +NORMAL\nCLIENT PRIORITY LOW => +OK\nCLIENT PRIORITY => +LOW")
+	return client
+}
+
+func TestBulkModeRunsRepeatedKeysInOrderDespiteRefusals(t *testing.T) {
+	formats := []string{"INCR {a}%d", "SET {a}%d 7", "GET {a}%d", "EXPIRE {a}%d 60", "TTL {a}%d", "DEL {a}%d b", "INCR b%d", "MGET {a}0 {a}%d b", "SET b %d"}
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 0))
+			reference := startSite(t, Options{}).dialServer(t, 0)
+			var commands, expectedReplies []string
+			for index := range 1000 {
+				text := fmt.Sprintf(formats[random.IntN(len(formats))], random.IntN(5))
+				if random.IntN(100) == 0 {
+					text = fmt.Sprintf("ONCE {a}id%d 60 INCR {a}0", index)
+				}
+				commands, expectedReplies = append(commands, text), append(expectedReplies, reference.runCommand("%s", text))
+			}
+			site := startSite(t, Options{AnswerTimeout: testTimeout, MaxPipelineDepth: 200})
+			site.holdRequests()
+			go func() {
+				for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
+					site.answerHeldRequests(func(s submission) {
+						if !s.request.IsReadOnly && random.IntN(3) == 0 {
+							s.done(command.EncodeTryAgain("overloaded"), false)
+						} else {
+							site.completeRequests(s)
+						}
+					})
+				}
+			}()
+			client := site.dialInBulkMode(t)
+			client.sendCommands(commands...)
+			client.expectReplies(expectedReplies...)
+		})
+	}
+}
+
+// sendBehindHeldWrite returns once the server has read commands, which wait for the result.
+func (s *testSite) sendBehindHeldWrite(t *testing.T, client *testClient, commands ...string) submission {
+	s.holdRequests()
+	client.sendCommands(append(commands, "SET last 1")...)
+	held := s.takeRequests(t, 2)
+	s.completeRequests(held[1])
+	return held[0]
+}
+
+func TestBulkWritesOfOneKeyShareOneTransaction(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	client := site.dialInBulkMode(t)
+	site.completeRequests(site.sendBehindHeldWrite(t, client, append(slices.Repeat([]string{"INCR a"}, 500), "GET a")...))
+	site.refuseRequests(t, 1, command.EncodeUncertain("test"))
+	client.expectReplies(slices.Concat([]string{":1"}, slices.Repeat([]string{"-UNCERTAIN test"}, 499), []string{"-TRYAGAIN..."})...)
+}
+
+func TestCombinedBulkWritesAreSplitAtTheReplyLimit(t *testing.T) {
+	const readCount = 2*command.MaxReplySize/command.MaxValueSize + 1
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	client, value := site.dialInBulkMode(t), strings.Repeat("v", command.MaxValueSize)
+	first := site.sendBehindHeldWrite(t, client, append([]string{"SET a " + value}, slices.Repeat([]string{"GETEX a EX 60"}, readCount)...)...)
+	site.releaseRequests()
+	site.completeRequests(first)
+	client.expectReplies(append([]string{"+OK"}, slices.Repeat([]string{value}, readCount)...)...)
+}
+
+func TestBulkTransactionsOfOneKeyGetBackpressure(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	client := site.dialInBulkMode(t)
+	site.holdRequests()
+	client.sendCommands(formatCommands("ONCE {a}%d 60 INCR a", 20)...)
+	site.waitUntilPaused(t, 1)
+	for count := 1; count <= 20; count++ {
+		site.completeRequests(site.takeRequests(t, 1)...)
+		require.Equal(t, fmt.Sprint(":", count), client.readReply())
+	}
+}
