@@ -14,3 +14,5 @@
 
 **Not fixed.** With a reachable majority the wait remains (`TestExtraTimeoutOutlastsLostProposals`). After 4 s the only true answer is `UNCERTAIN`, which `redis-cli --pipe` cannot resend.
 [That was tried](../client-isolation.md): 627 of 250,000 writes were missing.
+
+**This is now the contract** of the explicit bulk mode that came with [one deadline for each write](../write-deadline.md).

@@ -16,3 +16,5 @@ None of the 560 then failed, on four CPUs or on two, nor any of 16 loads of 100 
 
 **Still open:** `multi-key-load-detected-late`, in the first test. The commands before the detection, and all of a smaller load, have 4 s and no backpressure.
 At 50 Mbit/s, four loads of 70 `DEL`s still had 24 errors at a node and 156 through the proxy. On unlimited links, the tester's 16 loads of 70 `DEL`s of 200 keys had 767 and 959 errors of 1,120. That remains a regression.
+
+**The detection was removed** with [one deadline for each write](../write-deadline.md).

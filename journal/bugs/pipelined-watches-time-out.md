@@ -9,3 +9,5 @@
 **No attempt.** Restarting the timeout after such a wait [loses writes](write-outlives-its-pipeline.md).
 
 **Test.** `TestWaitOfAPipelinedWatchLeavesALaterWriteItsTimeout` is the expected failure, at a node.
+
+**This is now the contract** of [one deadline for each write](../write-deadline.md).

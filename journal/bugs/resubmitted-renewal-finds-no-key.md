@@ -14,3 +14,5 @@
 
 **Open** (`renewal-waits-in-pipeline`). Beside the bulk load, 8 of 12 pipelines of 300 still had replies of 0, and none of 12 pipelines of 20. Probably backpressure had left those commands unread, and a socket does not say when they arrived.
 The proxy's resubmission needs a protocol change to convey the age. Neither was attempted.
+
+**The waits in a pipeline are now bounded** by [one deadline for each write](../write-deadline.md).

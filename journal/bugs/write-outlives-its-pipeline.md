@@ -22,3 +22,5 @@ Even with all waits of over 800 ms counted, the second case undid 8 of 15 freeze
 **Failed attempt.** Counting short waits too made that 0 of 3. But without a fault it failed 21 of the 30 `SET`s in pairs with `DBSIZE` at a node and 23 through the proxy, and 3 of a bulk load's 60 `DEL`s, which breaks a promise.
 Adding up those of over 800 ms failed 7 of 12 healthy pipelines with round trips of 300 to 340 ms, as an independent tester (a model) showed; now none of 4 fails.
 A server cannot tell whether a client's timeout covers a reply or a pipeline, or how long it is.
+
+**Fixed** by [one deadline for each write](../write-deadline.md).
