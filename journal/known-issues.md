@@ -14,7 +14,6 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | Issue and journal file | Expected failure | State | Note |
 |---|---|---|---|
 | [`write-outlives-its-connection`](bugs/write-outlives-connection.md) | `TestWriteOfALostConnectionPrecedesItsSuccessor` | No fix possible |  |
-| [`write-outlives-its-pipeline`](bugs/write-outlives-its-pipeline.md) | `TestWriteBehindShortWaitsEndsWithinItsPipelinesTimeout` | Attempt failed | Long waits count. Counting short ones refused healthy pipelines |
 | [`uncertain-write-before-version-8`](bugs/uncertain-write-overtaken.md) | `TestUncertainWritePrecedesItsSuccessorAtALeaderWithoutDeadlines` | No fix possible | Short of refusing every write to an earlier leader |
 | [`undetected-restore`](bugs/restored-directory-passes-for-original.md) | `TestLosslessRecoveryLosesNoWriteAfterASnapshotOfADisk`, `TestRestoredBackupOfAnEarlierReleaseIsDetected`, `TestSnapshotOfAVoterMachineLosesNoWrite` | Attempt failed; no fix possible | No fix for snapshots or old backups. The attempt, in the log alone, closed the last 100 ms but made `cp -a` fail |
 | [`restored-majority-serves-old-data`](bugs/restored-directory-passes-for-original.md) | `TestRestoredMajorityServesNoOldData` | Attempt failed; no fix possible | The attempt ran in the simulator |
@@ -24,9 +23,7 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | Issue and journal file | Expected failure | State | Note |
 |---|---|---|---|
 | [`default-client-resends`](bugs/cluster-pipeline-debits-twice.md) | `TestDefaultGoRedisDebitsOnceAfterLostReply` | No fix possible | Short of refusing every write outside `ONCE`. Another error code would help valkey-go, but break applications |
-| [`renewal-waits-in-pipeline`](bugs/resubmitted-renewal-finds-no-key.md) | `TestWriteThatWaitedInItsPipelineHasTheAgeOfItsArrival`, `TestRenewalThatTheProxyResubmitsFindsItsKeyOrIsRefused` | No attempt | Fixed for resubmission by a node |
 | [`cuts-at-earlier-release`](bugs/tools-trust-earlier-release.md) | `TestCutIncludesRenewalAtLeaderOfEarlierRelease` | Attempt failed; no fix possible | No exact answer exists. A refusal is possible, but its offline prototype refused half of the times |
-| [`exec-reports-false-conflict`](bugs/exec-reports-false-conflict.md) | `TestFailedWatchDoesNotFailLaterTransaction`, `TestPurgedDeletionOfOtherKeyAbortsNoTransaction` | Attempt failed; no fix possible | `EXECABORT` was built and undone for both cases |
 
 ## Unauthorized access
 
@@ -46,8 +43,6 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | [`paused-majority-fails-reads`](bugs/paused-majority-fails-reads.md) | `TestReadsOfOtherKeysContinueWhileVotersArePaused` | Argued only | Partly fixed |
 | [`raft-log-fills-small-disk`](bugs/raft-log-fills-small-disk.md) | `TestCompactionEndsAPauseCausedByTheRaftLog` | Attempt failed | A smaller memory budget prevented it, but refused writes without a shortage |
 | [`write-overload-of-slow-links`](bugs/slow-link-collapse.md) | `TestNewLeaderSendsALargeEntryOnce`, `TestWritesBeyondASlowUplinkAreRefused`, `TestWritesBeyondTheDownlinkOfHoldersFailNoRead` | Attempt failed | Partly fixed. One design is unbuilt |
-| [`multi-key-load-detected-late`](bugs/multi-key-load-detected-late.md) | `TestLoadOfSplitWritesIsDetectedBeforeItHasBeenRead` | Attempt failed | Unread input counts. Detection by parts lost writes |
-| [`pipelined-watches-time-out`](bugs/pipelined-watches-time-out.md) | `TestWaitOfAPipelinedWatchLeavesALaterWriteItsTimeout` | Argued only | A restarted timeout can lose a write |
 | [`idle-leader-with-stalled-reads`](bugs/idle-leader-with-stalled-reads.md) | `TestConditionalWriteSucceedsAtIdleLeaderWithStalledReads` | Argued only | A check of read delay could move leaderships under ordinary load |
 | [`rebooted-majority-needs-every-voter`](bugs/outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible |  |
 | [`paused-voter-blocks-recovery`](bugs/paused-voter-blocks-recovery.md) | `TestPausedLogTakesTheEntriesQueuedBeforeItsPause` | Attempt failed | Partly fixed. A further fix was undone |
@@ -67,7 +62,6 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | [`full-index-refuses-overwrites`](bugs/full-index-refuses-overwrites.md) | `TestFullIndexRefusesNoOverwrite` | Attempt failed |  |
 | [`bulk-expire-gets-no-backpressure`](bugs/bulk-expire-gets-no-backpressure.md) | `TestBulkPipelineOfSmallCommandsOutlastsSlowAdmission` | Attempt failed | A window let writes outlive their client |
 | [`bulk-load-fails-other-writes`](bugs/slow-link-collapse.md) | `TestBulkLoadGetsNoOtherWriteRefused` | Attempt failed | Partly fixed |
-| [`bulk-write-exceeds-answer-timeout`](bugs/bulk-write-answer-time.md) | `TestExtraTimeoutOutlastsLostProposals` | Attempt failed |  |
 | [`backlog-counts-toward-timeout`](bugs/restore-times-out-during-backlog.md) | `TestOperationThatTheClusterAnswersDoesNotTimeOut` | No attempt | The failovers have no test |
 | [`timeout-waits-for-silent-node`](bugs/changes-timeout-ends-late.md) | `TestConnectToSilentNodeEndsAtTimeout`, `TestExportFromSilentNodeEndsAtTimeout` | Attempt failed | The fix was undone |
 | [`proxy-discards-large-replies`](bugs/proxy-discards-large-replies.md) | `TestLargeReadsBehindAWriteOfTheirSlotSucceed` | Attempt failed | Partly fixed |

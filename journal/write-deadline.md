@@ -35,6 +35,8 @@ Bytes that flow control holds at the client have no visible age. So a socket tha
 once the reader has waited 200 ms in total. A delay in the network or the client stays invisible, and needs `CLIENT DEADLINE`. Other systems than Linux have no samples, so
 they count from the last wait, and miss the time in the listener's queue.
 
+Each socket read costs two more clock readings. In three alternating runs on a busy machine, a `GET` took 10.9, 15.9 and 14.3 µs of CPU before, and 14.9, 14.2 and 15.0 after, which resolves no difference.
+
 Bulk mode counts from the read instead, because a socket holds more small commands than the cluster stores in 20 s. It still relies on the detection of closed and unreachable clients.
 
 ## Repeated keys in bulk mode
