@@ -12,7 +12,7 @@ const (
 	UnpipelinedPriority
 	// BulkPriority is for a connection that sends without waiting for replies.
 	BulkPriority
-	// LowPriority follows CLIENT PRIORITY LOW.
+	// LowPriority is for a connection in bulk mode.
 	LowPriority
 	// PriorityCount is the number of priorities.
 	PriorityCount

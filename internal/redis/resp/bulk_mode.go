@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
@@ -80,7 +81,7 @@ func AppendPriority(buffer []byte, isBulkMode bool) []byte {
 }
 
 func (c *connection) isBulkMode() bool {
-	return c.priority == LowClientPriority
+	return c.priority == LowClientPriority || c.priority == "" && c.user.HasAttribute(security.AttributeBulk)
 }
 
 // updateBulkMode precedes each submission. A change waits for the requests in progress, because writes of different

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
@@ -25,6 +26,23 @@ func (s *testSite) dialInBulkMode(t *testing.T) *testClient {
 	client := s.dialServer(t, 0)
 	client.runScript("CLIENT PRIORITY => +NORMAL\nCLIENT PRIORITY LOW => +OK\nCLIENT PRIORITY => +LOW")
 	return client
+}
+
+func TestBulkAttributeSelectsBulkModeUnlessTheClientOverridesIt(t *testing.T) {
+	loader := newUserEntry("loader", security.RoleReadWrite, "*")
+	loader.Attributes = []security.Attribute{security.AttributeBulk}
+	users, err := security.NewUsers([]security.UserEntry{loader})
+	require.NoError(t, err)
+	site := startSite(t, Options{Users: users, AnswerTimeout: testTimeout})
+	site.holdRequests()
+	client := site.dialServer(t, 0)
+	client.sendCommands("AUTH loader loader-password", "CLIENT PRIORITY", "SET a 1", "CLIENT PRIORITY NORMAL", "CLIENT PRIORITY", "SET b 1")
+	for _, isBulkMode := range []bool{true, false} {
+		write := site.takeRequests(t, 1)[0]
+		site.completeRequests(write)
+		require.Equal(t, isBulkMode, write.request.Deadline > testElapsedTime.Add(testTimeout))
+	}
+	client.expectReplies("+OK", "+LOW", "+OK", "+OK", "+NORMAL", "+OK")
 }
 
 func TestBulkModeRunsRepeatedKeysInOrderDespiteRefusals(t *testing.T) {
