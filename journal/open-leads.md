@@ -14,20 +14,29 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 
 ## Possible losses and wrong answers
 
-- After a node's crash, ioredis sent the unawaited writes of one key to two nodes for up to 10 s.
-- With the documented settings, slot moves reordered unawaited writes of one key (reproduced: ioredis 3 and node-redis 1 of about 47,000; none of 8,200 without moves).
-- By reading, a steady writer may count as a bulk load after a short pause of its node.
-- Jedis and Lettuce are untested, as are `WATCH` in the Go clients during slot moves, and libraries with TLS under faults.
-- A cluster client with no connection since a move of slots misses keys in a scan if the node that gave its map has restarted (by argument; outside the promise's condition).
+- Jedis and Lettuce are untested, as are libraries with TLS under faults.
 - Metadata that the hint bug of 15a9483 damaged decoded by chance in 11 of 12.9 million tries, before one further check.
-- A chronyd behind a server with a `local stratum` below 10 is an ordinary wrong source.
-- Not tried on real processes: salvage after a power loss or with hint files; a voter's restart with a cleared copy; file systems whose inode numbers change.
+- Not tried on real processes: a voter's restart with a cleared copy; file systems whose inode numbers change.
 - By reading, a restart resets the age of tombstones. That only delays their removal, and the retention of a minute still applies above a quarter of the keys.
-- A resumed `restore --dry-run` uses settled proofs, unlike the real run, so their lists may differ with a wrong clock or nodes of 15a9483. It is untried with TLS and restricted users.
-- The purge of a damaged tombstone is untried during a delta install, after a forced recovery and at a non-voter.
-- By reading, in a forced recovery both acceptors may install a snapshot at once, while the source's disk is lost.
-- Under faults, 16 of 9,215 renewals, sent 1.5 s early, found the key expired, none before its deadline. They are untraced; [a fault at the origin](renewal-arrival.md) gives that symptom.
-- `restore --overwrite` once created 2 keys that may have expired just after it began (K16). Two runs with later deadlines did not repeat it.
+- The purge of a damaged tombstone is untried after a forced recovery.
+
+These leads were tried on real processes of `b1d367f`:
+
+| Lead | Test | Result |
+|---|---|---|
+| ioredis reorders unawaited writes after a crash | Pairs of writes of one key, 0 to 20 ms apart, through six crashes in a site of three nodes | **Reproduced:** 163 to 170 of 21,533 to 26,338 pairs, in three runs. It drops the node from its pool, and then sends that node's keys to other nodes, which all serve them. With `clusterNodeRetryStrategy` and a reload of the map at `node error`: 0 of 21,237 and 0 of 22,119. node-redis: 0 of 27,047 |
+| Slot moves reorder them | The same, with six graceful restarts | **Reproduced:** ioredis 1 of 27,263, node-redis 0 of 27,815; earlier 3 and 1 of about 47,000. Two connections of one client look like two clients, so no node can order them. Awaited pairs, which the manual requires: 0 of 101,202 in both tests |
+| A scan with an old map misses keys | A client loads the map while one of two nodes is down, and disconnects. It scans 140 s after that node's return | **Reproduced** if the other node has restarted too: 498 of 1,000 keys, without an error. All 1,000 without that restart, or 5 s after it. The client sends the same bytes as one with the current map, for which the reply is right ([options](bugs/scan-omits-or-lists-wrong-keys.md)). The manual tells such a client to reload its map |
+| chronyd trusts a server with a `local stratum` below 10 | Two chronyd processes, with strata 8 and 10 | **Confirmed:** 8 gives a bound of 0.09 ms, and 10 gives none. It is an ordinary wrong source. With the node's clock then 80 ms slow, its bound became 120 ms, and 0 of 100 reads were stale |
+| A resumed `restore --dry-run` differs from the real run | TLS, a restricted user and 1,000 expiring keys: with a clock source, without one, and (on a later build) with a clock 3 s fast | The same 1,131 to 1,181 keys were skipped. A unit test found [a difference for expired records](bugs/restore-skips-expired-keys.md), now fixed. The dry run lists as `replace` the 20 keys that the user may not write, which the real run rejects with status 1 |
+| `restore --overwrite` creates keys that expired after its start | 11 runs with 3,000 deadlines 2 ms apart | None. It [skipped 150 to 450 that had expired before it](bugs/restore-skips-expired-keys.md), now fixed |
+| A steady writer counts as a bulk load after a pause | A pause of 1 s while writes queue | **Reproduced** in 5 of 5 runs: its writes undid 8 to 76 of 100 later freezes |
+| Both acceptors of a forced recovery install a snapshot at once | The source loses its disk meanwhile | **Reproduced** in 3 of 3 runs: 200 of 200 freezes lost. That snapshot is now staged |
+| 16 of 9,215 renewals found the key expired | A pause or a partition of the origin | [That alone gives the symptom](renewal-arrival.md), for 80 of 80 keys |
+| `WATCH` in the Go clients during slot moves | go-redis and valkey-go through 13 stops, crashes and pauses | No value was committed twice in 5,829 transactions |
+| Salvage after a power loss | Power loss of all nodes on ext4, with flipped bits | No wrong answer in 79 rounds with 52 salvages |
+| Salvage with hint files | The same, with `maxUnhintedBytes` at 1 MiB | No wrong answer in 66 rounds, of which 11 had both a hint file and damage at the voters. In a further one, a salvaged voter with 7 MB of data paused on a disk of 200 MB; the cause is untraced |
+| Purge of a damaged tombstone | Once at a non-voter, and once at the only source of a delta | No deleted key returned |
 
 ## Possible outages and delays
 
