@@ -14,7 +14,6 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | Issue and journal file | Expected failure | State | Note |
 |---|---|---|---|
 | [`write-outlives-its-connection`](bugs/write-outlives-connection.md) | `TestWriteOfALostConnectionPrecedesItsSuccessor` | No fix possible |  |
-| [`uncertain-write-before-version-8`](bugs/uncertain-write-overtaken.md) | `TestUncertainWritePrecedesItsSuccessorAtALeaderWithoutDeadlines` | No fix possible | Short of refusing every write to an earlier leader |
 | [`undetected-restore`](bugs/restored-directory-passes-for-original.md) | `TestLosslessRecoveryLosesNoWriteAfterASnapshotOfADisk`, `TestRestoredBackupOfAnEarlierReleaseIsDetected`, `TestSnapshotOfAVoterMachineLosesNoWrite` | Attempt failed; no fix possible | No fix for snapshots or old backups. The attempt, in the log alone, closed the last 100 ms but made `cp -a` fail |
 | [`restored-majority-serves-old-data`](bugs/restored-directory-passes-for-original.md) | `TestRestoredMajorityServesNoOldData` | Attempt failed; no fix possible | The attempt ran in the simulator |
 
@@ -30,7 +29,6 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | Issue and journal file | Expected failure | State | Note |
 |---|---|---|---|
 | [`partitioned-voters-keep-old-users`](bugs/node-serves-removed-user.md) | `TestPartitionedMajorityOfOneRangeIsNotConfirmed` | Attempt failed; no fix possible |  |
-| [`lost-removal-before-version-8`](bugs/revocation-undone.md) | `TestRemovalThatRecoveryLostReturnsBeforeVersion8` | No fix possible; no attempt | Partly fixed. No fix for an earlier release's node, and no attempt for a wrong clock |
 | [`no-certificate-revocation`](bugs/no-certificate-revocation.md) | `TestRemovedAdminAndRemovedNodeLoseAllAccess` | Argued only | Each remedy is a new feature |
 
 ## Outages
@@ -48,9 +46,8 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | [`paused-voter-blocks-recovery`](bugs/paused-voter-blocks-recovery.md) | `TestPausedLogTakesTheEntriesQueuedBeforeItsPause` | Attempt failed | Partly fixed. A further fix was undone |
 | [`site-fails-with-two-votes`](bugs/site-fails-with-two-votes.md) | `TestSiteFailsAtEachStepOfNodeDrain`, `TestTwoSitesFailAtEachStepOfNodeDrain` | Attempt failed | Removing first moved the outage to the other voters. Joint consensus is unbuilt |
 | [`node-knows-no-current-peer`](bugs/absent-node-never-rejoins.md) | `TestNodeRejoinsAfterEveryPeerWasReplaced` | Attempt failed |  |
-| [`abandoned-epoch-at-old-release`](bugs/lossless-recovery-not-repeatable.md) | `TestHolderOfWireVersion6WithAnAbandonedEpochStopsNoRange` | No fix possible |  |
+| [`abandoned-epoch-at-old-release`](bugs/lossless-recovery-not-repeatable.md) | `TestAbandonedEpochWithoutAncestryStopsNoRange` | No fix possible |  |
 | [`restored-short-lease-period`](bugs/outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible | Fixed for copies of files |
-| [`copy-during-downgrade`](bugs/restored-directory-passes-for-original.md) | `TestCopyThatAnEarlierReleaseHasRecoveredIsNoCopy` | Argued only |  |
 | [`cuts-need-majority-of-clocks`](bugs/outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible |  |
 | [`slow-link-fails-repair`](bugs/concurrent-repairs-discard-store.md) | `TestRecordFetchContinuesWhileBytesArrive` | Attempt failed | The fix was undone |
 | [`snapshot-meets-overwritten-damage`](bugs/overwritten-damage-stops-node.md) | `TestCursorMeetsOverwrittenDamagedRecord` | Attempt failed; no fix possible | A search of another store found the old value only until garbage collection |

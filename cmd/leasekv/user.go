@@ -14,7 +14,6 @@ import (
 	"github.com/leasekv/leasekv/internal/admin/status"
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/cluster/settings"
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 type userArgument struct {
@@ -77,7 +76,7 @@ func (c *userCommand) Run(ctx context.Context, command *kong.Context, output io.
 			if !client.isClusterVersionKnown && !c.IsOffline && action != security.AddUser {
 				return fmt.Errorf("%w; if the cluster does not store the users yet, add --offline to edit users.toml", client.failure)
 			}
-			message = fmt.Sprintf("wrote %s, because no member with cluster version 7 answers\n"+
+			message = fmt.Sprintf("wrote %s, because no member of the cluster answers\n"+
 				"Copy it to every node, which loads it without a restart, unless the cluster stores the users.\n", security.GetUsersPath(directory))
 			return file.ApplyChange(change, file.ApplyLocally)
 		}
@@ -107,9 +106,9 @@ func (c *userCommand) Run(ctx context.Context, command *kong.Context, output io.
 	return errors.Join(editErr, err, checkReached(result))
 }
 
-// usesUsersFiles reports whether each node takes the users from its own file, as before bootstrap or during an upgrade.
+// usesUsersFiles reports whether each node takes the users from its own file, as before bootstrap.
 func (c *settingsClient) usesUsersFiles(file *security.UsersFile) bool {
-	return file.Entries != nil && !file.IsReplicated && !c.areCredentialsRefused && c.getClusterVersion() < topology.ClusterVersion7
+	return file.Entries != nil && !file.IsReplicated && !c.areCredentialsRefused && len(c.members) == 0
 }
 
 func (c *userCommand) buildChange(action security.UserAction) security.UserChange {

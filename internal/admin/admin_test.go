@@ -52,8 +52,8 @@ func newFakeCluster(t *testing.T) (*config.Config, []*fakeNode) {
 	for index := range nodes {
 		site := fmt.Sprintf("site%d", index)
 		file.AddSite(topology.Site{Name: site, IsVoter: index < 3}, []string{"127.0.0.1"}, config.NewPorts(7000))
-		nodes[index] = &fakeNode{state: status.Node{Name: site + "-0", Site: site, ProcessID: "process-" + site}}
-		nodes[index].server = httptest.NewUnstartedServer(NewHandler(nodes[index]))
+		nodes[index] = &fakeNode{state: status.Node{Name: site + "-0", Site: site, ProcessID: "process-" + site, MaxWireVersion: 9}}
+		nodes[index].server = httptest.NewUnstartedServer(newFakeHandler(nodes[index]))
 		t.Cleanup(nodes[index].server.Close)
 		file.Nodes[index].AdminAddress = nodes[index].server.Listener.Addr().String()
 	}
@@ -63,6 +63,10 @@ func newFakeCluster(t *testing.T) (*config.Config, []*fakeNode) {
 		node.digest = configuration.GetDigest()
 	}
 	return configuration, nodes
+}
+
+func newFakeHandler(n Node) http.Handler {
+	return NewHandler(n, NewJSONRoute("GET "+BootstrapCheckPath, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, nil }))
 }
 
 func startServers(nodes []*fakeNode) {
@@ -220,14 +224,18 @@ func TestSiteReportCountsMovingRangesOnlyAfterBootstrap(t *testing.T) {
 }
 
 func TestBootstrapSetsClusterVersionOnlyIfEveryNodeSupportsIt(t *testing.T) {
-	for nonVoterVersion, expected := range map[int]int{6: 0, 7: 7, 8: 8, 9: 9, 10: 9} {
+	for nonVoterVersion, expected := range map[int]int{7: 0, 8: 8, 9: 9, 10: 9} {
 		configuration, nodes := newFakeCluster(t)
 		for index, version := range []int{9, 9, 9, nonVoterVersion} {
 			nodes[index].state.MaxWireVersion = version
 		}
 		startServers(nodes)
 		_, err := BootstrapCluster(t.Context(), configuration)
-		require.NoError(t, err)
+		if expected == 0 {
+			require.ErrorContains(t, err, "with wire version 7, expected at least 8")
+		} else {
+			require.NoError(t, err)
+		}
 		require.Equal(t, expected, nodes[0].GetStatus().ClusterVersion)
 	}
 }

@@ -20,7 +20,6 @@ import (
 const absentNodeTimeout = 2 * time.Second
 
 // BootstrapCheckPath is the admin route that replies with status 409 if the node knows of members that its configuration omits.
-// A node of an earlier release lacks it.
 const BootstrapCheckPath = "/bootstrap/check"
 
 // ErrAlreadyBootstrapped means that a node of the configuration has been a member of the running cluster.
@@ -73,15 +72,9 @@ func BootstrapCluster(ctx context.Context, configuration *config.Config, notInst
 			version = min(version, node.maxVersion)
 		}
 	}
-	if version < topology.ClusterVersion7 {
-		version = 0
-	}
 	participants = slices.DeleteFunc(participants, func(node *participant) bool { return !node.isVoter })
-	shardCount := 0
-	if version != 0 {
-		smallest := slices.MinFunc(participants, func(a, b *participant) int { return a.cpuCount - b.cpuCount })
-		shardCount = configuration.ChooseShardCount(smallest.cpuCount)
-	}
+	smallest := slices.MinFunc(participants, func(a, b *participant) int { return a.cpuCount - b.cpuCount })
+	shardCount := configuration.ChooseShardCount(smallest.cpuCount)
 	bootstrapVoter := func(_ int, voter *participant) error {
 		if err := voter.client.Bootstrap(ctx, BootstrapRequest{clusterID, voter.processID, version, shardCount}); err != nil {
 			return fmt.Errorf("voter %s did not confirm cluster ID %016x, which other voters may have: %w", voter.Name, clusterID, err)
@@ -108,7 +101,7 @@ type participant struct {
 }
 
 func (p *participant) checkCertificate(ctx context.Context) error {
-	if !p.isVoter || p.maxVersion < topology.ClusterVersion8 {
+	if !p.isVoter {
 		return nil
 	}
 	if err := p.client.checkCertificate(ctx); err != nil {
@@ -140,8 +133,6 @@ func queryParticipants(ctx context.Context, participants []*participant, expecte
 			err = node.client.Call(ctx, http.MethodGet, BootstrapCheckPath, nil, nil)
 			if response, isResponse := errors.AsType[*ResponseError](err); isResponse && response.StatusCode == http.StatusConflict {
 				cancelQueries(refusalError{fmt.Errorf("%w: node %s: %s", ErrAlreadyBootstrapped, node.Name, response.Message)})
-			} else if isResponse && response.StatusCode == http.StatusNotFound {
-				return nil
 			}
 			return err
 		}
@@ -182,6 +173,8 @@ func (p *participant) checkAnswer(answer Status, expectedDigest string) error {
 	switch {
 	case answer.Name != p.Name:
 		return fmt.Errorf("%s is node %q, expected %q", p.AdminAddress, answer.Name, p.Name)
+	case p.maxVersion < topology.MinClusterVersion:
+		return fmt.Errorf("node %s runs release %s, with wire version %d, expected at least %d: upgrade it first", p.Name, answer.Version, p.maxVersion, topology.MinClusterVersion)
 	case answer.ClusterID != "":
 		return fmt.Errorf("%w: node %s has cluster ID %s; %s", ErrAlreadyBootstrapped, p.Name, answer.ClusterID, recoveryHint)
 	case p.isVoter && answer.ConfigDigest != expectedDigest:

@@ -14,7 +14,7 @@ func (claimedNode) Bootstrap(BootstrapRequest) error { return errors.New("anothe
 
 func TestBootstrapThatLosesTheFirstVoterChangesNoOther(t *testing.T) {
 	configuration, nodes := newFakeCluster(t)
-	nodes[0].server.Config.Handler = NewHandler(claimedNode{nodes[0]})
+	nodes[0].server.Config.Handler = newFakeHandler(claimedNode{nodes[0]})
 	startServers(nodes)
 	_, err := BootstrapCluster(t.Context(), configuration)
 	require.ErrorContains(t, err, "another cluster ID")

@@ -38,9 +38,9 @@ type Node interface {
 type BootstrapRequest struct {
 	ClusterID uint64 `json:"cluster_id,string"`
 	ProcessID string `json:"process_id"`
-	// ClusterVersion is zero if a node has wire version 6, which refuses the field.
+	// ClusterVersion is the highest that every node supports.
 	ClusterVersion topology.ClusterVersion `json:"cluster_version,omitempty"`
-	// ShardCount is zero, which means one, in the same case.
+	// ShardCount of zero means one.
 	ShardCount int `json:"shard_count,omitempty"`
 }
 

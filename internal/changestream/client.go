@@ -48,8 +48,6 @@ type Client struct {
 	site    string
 	// laterCluster is nil until a read has found a later configuration than the initial one.
 	laterCluster atomic.Pointer[topology.Cluster]
-	// sourceNodes has, as keys, the topology.NodeID of each node that has sent frames.
-	sourceNodes sync.Map
 }
 
 func (c *Client) getCluster() *topology.Cluster {
@@ -123,6 +121,8 @@ func (c *Client) probeNode(ctx context.Context, node *topology.Node, request Req
 		result.err = fmt.Errorf("decode the reply of %s to POST %s: %w", node.AdminAddress, ClusterPath, err)
 	} else if result.reply.Cluster == nil {
 		result.err = fmt.Errorf("the reply to %s has no cluster", ClusterPath)
+	} else if result.err == nil {
+		result.err = result.reply.checkVersion()
 	}
 	return result
 }

@@ -1,7 +1,6 @@
 package changestream
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,16 +67,7 @@ func (c *Client) Export(ctx context.Context, match string, addRecords func([]Rec
 		}
 	}()
 	var mutex sync.Mutex
-	// One check precedes the cut and one follows it, because a node can be upgraded or downgraded in between.
-	firstCheck := make(chan error, 1)
-	go func() { firstCheck <- c.CheckReleases(ctx) }()
-	checkReleases := sync.OnceValue(func() error { return cmp.Or(<-firstCheck, c.CheckReleases(ctx)) })
 	addLiveRecords := func(records []Record) error {
-		if index := slices.IndexFunc(records, e.hasExpired); index >= 0 {
-			if err := checkReleases(); err != nil {
-				return fmt.Errorf("key %.200q may have expired or been renewed: %w; upgrade the voters and the nodes of --site, or pass --match", records[index].Key, err)
-			}
-		}
 		records = slices.DeleteFunc(records, func(r Record) bool { return !r.Exists || e.hasExpired(r) })
 		mutex.Lock()
 		defer mutex.Unlock()

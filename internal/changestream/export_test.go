@@ -1,11 +1,20 @@
 package changestream
 
 import (
+	"encoding/binary"
+	"encoding/json"
+	"io"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 func TestExportIncludesRenewalOfPassedDeadline(t *testing.T) {
@@ -49,4 +58,41 @@ func TestChangesAfterCutDoNotCountTowardExportLimit(t *testing.T) {
 
 	_, err = readOverlay(newChange(3, "a", 6000, 0), newChange(4, "b", 6000, 0), newChange(5, "renewed", 1, 30))
 	require.ErrorContains(t, err, "over 10000 bytes were written")
+}
+
+// scriptedNode is a sole voter, whose snapshot has the time 30.
+type scriptedNode struct {
+	records []Record
+	changes []Change
+}
+
+func (n scriptedNode) connectClient(t *testing.T) *Client {
+	var cluster *topology.Cluster
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		frames := []Frame{{Changes: n.changes, Progress: []Progress{{RangeCursor: RangeCursor{CompleteTime: 100}}}}}
+		switch request.URL.Path {
+		case ClusterPath:
+			_ = json.NewEncoder(writer).Encode(ClusterReply{Cluster: cluster, CanServe: true}) // The client may have left.
+			return
+		case SnapshotPath:
+			frames = []Frame{{Snapshots: []OpenedSnapshot{{Snapshot{Time: 30}, RangeCursor{Term: 1, Index: 1}}}}, {Records: n.records, IsSnapshotEnd: true}}
+		}
+		_, err := io.Copy(io.Discard, request.Body)
+		assert.NoError(t, err)
+		for _, frame := range frames {
+			data := frame.AppendTo(nil)
+			_, err := writer.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(data))), data...))
+			assert.NoError(t, err)
+		}
+		assert.NoError(t, http.NewResponseController(writer).Flush())
+		<-request.Context().Done()
+	}))
+	cluster, err := topology.NewCluster(1, 1, []topology.Site{{Name: "a", Region: "a", IsVoter: true}},
+		[]topology.Node{{ID: 1, Name: "a-0", Site: "a", PeerAddress: "127.0.0.1:1", ClientAddress: "127.0.0.1:2", AdminAddress: server.Listener.Addr().String()}})
+	require.NoError(t, err)
+	server.Start()
+	t.Cleanup(server.Close)
+	client, err := Connect(t.Context(), Options{Config: &config.Config{Cluster: cluster}})
+	require.NoError(t, err)
+	return client
 }

@@ -50,9 +50,8 @@ type ClusterReply struct {
 	CanServe bool `json:"can_serve"`
 	// KeyPatterns limit the keys that the user may read, unless they are nil.
 	KeyPatterns [][]byte `json:"key_patterns"`
-	// WireVersion is the node's highest, and is zero before 8. LowestPeerWireVersion is also zero without connections.
-	WireVersion           int `json:"wire_version,omitempty"`
-	LowestPeerWireVersion int `json:"lowest_peer_wire_version,omitempty"`
+	// WireVersion is the node's highest, and is zero before 8.
+	WireVersion int `json:"wire_version,omitempty"`
 }
 
 // Progress is the cursor of one range. In a frame, a zero position marks a proof, which leaves the position unchanged.

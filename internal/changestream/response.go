@@ -42,7 +42,6 @@ func (c *Client) sendRequest(ctx context.Context, node *topology.Node, path stri
 		r.cancel(nil)
 		return nil, err
 	}
-	c.sourceNodes.Store(node.ID, nil)
 	return r, nil
 }
 

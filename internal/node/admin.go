@@ -90,15 +90,13 @@ func (s *server) Bootstrap(request admin.BootstrapRequest) error {
 	if err := s.checkNoOtherMembers(); err != nil {
 		return fmt.Errorf("%w: %w", admin.ErrAlreadyBootstrapped, err)
 	}
-	if request.ClusterVersion != 0 && (request.ClusterVersion < topology.ClusterVersion7 || request.ClusterVersion > topology.LatestClusterVersion) {
-		return fmt.Errorf("cluster_version is %d, expected %d to %d", request.ClusterVersion, topology.ClusterVersion7, topology.LatestClusterVersion)
+	if request.ClusterVersion < topology.MinClusterVersion || request.ClusterVersion > topology.LatestClusterVersion {
+		return fmt.Errorf("cluster_version is %d, expected %d to %d", request.ClusterVersion, topology.MinClusterVersion, topology.LatestClusterVersion)
 	}
 	if err := s.joinCluster(request.ClusterID, max(request.ShardCount, 1)); err != nil {
 		return err
 	}
-	if request.ClusterVersion != 0 {
-		s.adoptSettings(&settings.Settings{Timestamp: 1, ClusterVersion: request.ClusterVersion})
-	}
+	s.adoptSettings(&settings.Settings{Timestamp: 1, ClusterVersion: request.ClusterVersion})
 	ctx, cancel := context.WithTimeoutCause(context.Background(), time.Minute, errors.New("timeout while writing the initial ranges"))
 	defer cancel()
 	return s.awaitShards(ctx, (*replica.Engine).Bootstrap)

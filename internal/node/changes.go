@@ -98,15 +98,12 @@ func (c changeSource) DescribeCluster() (changestream.ClusterReply, error) {
 	switch cluster := s.GetCluster(); {
 	case !s.IsReady() || s.isRemoved.Load():
 		return changestream.ClusterReply{}, errors.New("this node is not a member of a bootstrapped cluster")
-	case !cluster.HasClusterVersion(topology.ClusterVersion7):
-		return changestream.ClusterReply{}, errors.New("the change stream needs cluster version 7; run leasekv upgrade finish")
 	case s.GetSlotMap() == nil:
 		return changestream.ClusterReply{}, errors.New("this node is starting")
 	default:
-		traffic := s.transport.GetStatistics()
 		return changestream.ClusterReply{
 			ClusterID: s.directory.GetClusterID(), Cluster: cluster, CanServe: s.GetSlotMap().CanServe,
-			WireVersion: int(traffic.SupportedVersions.Max), LowestPeerWireVersion: int(traffic.LowestVersionInUse),
+			WireVersion: int(s.transport.GetStatistics().SupportedVersions.Max),
 		}, nil
 	}
 }

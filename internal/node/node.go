@@ -81,10 +81,11 @@ type server struct {
 	adminRoutes []admin.Route
 	health      healthMonitor
 	settings    settingsState
-	users       userConfirmation
-	auditor     admin.Auditor
-	latencies   latencyRecorders
-	delayer     readDelayer
+	// confirmationPoller is a semaphore, so that one of the connections in awaitConfirmation polls for all.
+	confirmationPoller chan struct{}
+	auditor            admin.Auditor
+	latencies          latencyRecorders
+	delayer            readDelayer
 
 	resolver        *peersocket.Resolver
 	listenAddresses config.Addresses
@@ -104,7 +105,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	failure, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
 	s := &server{options: options, self: *configured, logger: slog.Default(), fail: fail, processID: topology.FormatID(rand.Uint64() | 1)}
-	s.work.fail = s.Fail
+	s.work.fail, s.confirmationPoller = s.Fail, make(chan struct{}, 1)
 	if options.Emulation != nil {
 		s.logger.Warn("fault injection is enabled: --emulate-wan delays peer traffic, and the admin port accepts network, disk and clock faults")
 		s.diskFaults = disk.NewFaultInjector(options.DataDirectory)
@@ -123,7 +124,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	for _, open := range []func() (func() error, error){
 		s.openCredentials, s.openDirectory, s.loadSettings, s.watchCredentials, s.readLimits, s.openLog, s.openStore, s.openChangeHistory, s.openClock, s.resolveAddresses, s.openTransport, s.openShards,
 		s.startChangeStream, s.startCapacityChecks, s.startSettingsRoutes,
-		s.startMembership, s.startRecoveryRoutes, s.startDashboard, s.createClientServer, s.startHealthChecks, s.startUserConfirmation, s.serveAdmin, s.serveClients,
+		s.startMembership, s.startRecoveryRoutes, s.startDashboard, s.createClientServer, s.startHealthChecks, s.serveAdmin, s.serveClients,
 	} {
 		closer, err := open()
 		if errors.Is(err, storage.ErrForeign) || errors.Is(err, storage.ErrCorrupt) {

@@ -25,6 +25,10 @@ type settingsState struct {
 
 func (s *server) getSettings() *settings.Settings { return s.settings.current.Load() }
 
+func (s *server) getClusterVersion() topology.ClusterVersion {
+	return max(s.GetCluster().ClusterVersion, topology.MinClusterVersion)
+}
+
 func (s *server) loadSettings() (func() error, error) {
 	encoded, err := s.directory.LoadSettings()
 	if err != nil {
@@ -83,7 +87,7 @@ func (s *server) markSettingsVerified() {
 }
 
 func (s *server) storeSettings(next settings.Stored) error {
-	if err := s.directory.ForbidDowngrade(next.ClusterVersion); err != nil { // Settings exist from version 7.
+	if err := s.directory.ForbidDowngrade(next.ClusterVersion); err != nil {
 		return err
 	}
 	if err := s.directory.SaveSettings(next.Encode()); err != nil {
@@ -108,7 +112,7 @@ func (s *server) getDefaultSettings() settings.Defaults {
 func (s *server) describeSettings() status.Settings {
 	current, defaults := s.getSettings(), s.getDefaultSettings()
 	result := status.Settings{
-		ClusterVersion: int(max(s.GetCluster().ClusterVersion, topology.ClusterVersion7-1)), StoredSettingsTimestamp: int64(s.settings.storedTimestamp.Load()),
+		ClusterVersion: int(s.getClusterVersion()), StoredSettingsTimestamp: int64(s.settings.storedTimestamp.Load()),
 		IsLeasePeriodUnconfirmed: !current.LeasePeriods.IsConfirmed(), SettingDigests: map[string]string{},
 	}
 	for key, value := range current.GetValues(defaults) {

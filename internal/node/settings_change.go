@@ -20,7 +20,7 @@ import (
 // upgradeCallTimeout bounds the call that ends the downgrades of one node.
 const upgradeCallTimeout = 5 * time.Second
 
-// upgradeRequest is the body of settings.UpgradePath. Release 15a9483 sends no version.
+// upgradeRequest is the body of settings.UpgradePath.
 type upgradeRequest struct {
 	ClusterVersion topology.ClusterVersion `json:"cluster_version"`
 }
@@ -40,11 +40,6 @@ func (s *server) startSettingsRoutes() (func() error, error) {
 func (s *server) changeSettings(ctx context.Context, change settings.Change) (result settings.Result, err error) {
 	admin.AddAuditAttributes(ctx, "command", change.Describe())
 	applyChange := func(current *settings.Settings) (*settings.Settings, error) {
-		if !change.SkipsQuorum {
-			if err := s.checkLostChanges(ctx, current); err != nil {
-				return nil, err
-			}
-		}
 		return current.ApplyChange(change, s.getDefaultSettings(), time.Now())
 	}
 	if err := s.prepareChange(ctx, change); err != nil {
@@ -60,9 +55,6 @@ func (s *server) changeSettings(ctx context.Context, change settings.Change) (re
 		result.Users = next.Users
 	}
 	result.UnreachedNodes = s.waitForSettings(ctx, next)
-	if change.SkipsQuorum && next.ClusterVersion < topology.ClusterVersion8 && !slices.Contains(s.getSettings().RequestIDs, change.RequestID) {
-		return result, fmt.Errorf("a change that node %s had missed has replaced this one; repeat the command", s.self.Name)
-	}
 	if len(result.UnreachedNodes) > 0 {
 		if change.User != nil {
 			result.UnreachedRangeCount = countRangesWithMajority(s.GetCluster(), result.UnreachedNodes)
@@ -81,14 +73,8 @@ func (s *server) prepareChange(ctx context.Context, change settings.Change) erro
 		return errors.New("the cluster has no users, because credentials_dir is empty")
 	case change.User != nil && change.SkipsQuorum && !admin.IsNodeRequest(ctx):
 		return fmt.Errorf("without a quorum the password may be outdated; to change users, use a node's certificate: LEASEKV_ADMIN_USER=node:%s", s.self.Name)
-	case !s.GetCluster().HasClusterVersion(change.ClusterVersion):
+	case change.ClusterVersion > s.getClusterVersion():
 		return s.prepareUpgrade(ctx, change.ClusterVersion)
-	case !s.GetCluster().HasClusterVersion(topology.ClusterVersion7):
-		return errors.New("online changes need cluster version 7: upgrade every node, and run leasekv upgrade finish")
-	case change.User != nil && change.SkipsQuorum && !s.GetCluster().HasClusterVersion(topology.ClusterVersion8):
-		if names := s.waitForSettings(ctx, new(settings.Settings)); len(names) > 0 {
-			return fmt.Errorf("before cluster version 8, a change of users without a quorum could undo changes that %s may have; start those nodes, or run leasekv recover", status.FormatNames(names))
-		}
 	}
 	current := s.getSettings()
 	next, err := current.ApplyChange(settings.Change{Assignments: change.Assignments}, s.getDefaultSettings(), time.Now())

@@ -10,7 +10,7 @@ import (
 )
 
 func TestUpgradeIsRefusedWhileOneNodeHasEarlierWireVersion(t *testing.T) {
-	nodes, statuses := []topology.Node{{ID: 1, Name: "a-0"}, {ID: 2, Name: "b-0"}}, membership.Statuses{1: {MaxWireVersion: 7}, 2: {Version: "v1", MaxWireVersion: 6}}
-	require.EqualError(t, checkWireVersions(nodes, statuses, topology.ClusterVersion7), "node b-0 runs release v1, with wire version 6: upgrade it first")
-	require.NoError(t, checkWireVersions(nodes[:1], statuses, topology.ClusterVersion7))
+	nodes, statuses := []topology.Node{{ID: 1, Name: "a-0"}, {ID: 2, Name: "b-0"}}, membership.Statuses{1: {MaxWireVersion: 9}, 2: {Version: "v1", MaxWireVersion: 8}}
+	require.EqualError(t, checkWireVersions(nodes, statuses, topology.ClusterVersion9), "node b-0 runs release v1, with wire version 8: upgrade it first")
+	require.NoError(t, checkWireVersions(nodes[:1], statuses, topology.ClusterVersion9))
 }

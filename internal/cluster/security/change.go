@@ -75,12 +75,8 @@ func (c *UserChange) ApplyTo(entries []UserEntry, version topology.ClusterVersio
 			return nil, err
 		}
 		entry.setPermissions(c.Role, c.KeyPatterns, c.WriteKeyPatterns)
-		if entry.Role == RoleReadOnly && entry.WriteKeyPatterns != nil {
-			if len(c.WriteKeyPatterns) > 0 {
-				return nil, fmt.Errorf("--write-keys is %.80q, but role %s cannot write", c.WriteKeyPatterns, entry.Role)
-			} else if version < topology.ClusterVersion8 {
-				return nil, fmt.Errorf("a read-only user keeps its write_keys %.80q only in a running cluster of version 8; pass --write-keys '*' to drop them", entry.WriteKeyPatterns)
-			}
+		if entry.Role == RoleReadOnly && entry.WriteKeyPatterns != nil && len(c.WriteKeyPatterns) > 0 {
+			return nil, fmt.Errorf("--write-keys is %.80q, but role %s cannot write", c.WriteKeyPatterns, entry.Role)
 		}
 		entry.PasswordHashes = slices.Concat(entry.PasswordHashes, c.PasswordHashes)
 	case RetirePasswords:

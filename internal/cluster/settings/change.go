@@ -3,7 +3,6 @@ package settings
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"maps"
 	"slices"
 	"strings"
@@ -100,12 +99,8 @@ func (s *Settings) ApplyChange(change Change, defaults Defaults, now time.Time) 
 		return s, nil
 	}
 	next := s.newSuccessor(now)
-	if change.SkipsQuorum && change.User == nil && s.ClusterVersion < topology.ClusterVersion8 {
-		// The newer settings win whole, so these must be older than any removal that s lacks. Two forks need different timestamps.
-		next.Timestamp = s.Timestamp + 1 + uint64(crc32.ChecksumIEEE([]byte(change.RequestID))%(1<<12))
-	}
 	next.RequestIDs = append([]string{change.RequestID}, s.RequestIDs[:min(len(s.RequestIDs), maxRequestIDCount-1)]...)
-	next.ClusterVersion = max(s.ClusterVersion, change.ClusterVersion)
+	next.ClusterVersion = max(s.ClusterVersion, change.ClusterVersion, topology.MinClusterVersion)
 	for _, assignment := range change.Assignments {
 		if err := next.applyAssignment(assignment, change, defaults); err != nil {
 			return nil, err
@@ -131,12 +126,6 @@ func (s *Settings) applyUserChange(change Change, defaults Defaults) (err error)
 	}
 	if s.Users, err = change.User.ApplyTo(s.Users, s.ClusterVersion); err != nil {
 		return err
-	}
-	// Only an earlier tool sends no SeenTimestamp. It would reject the result, and not save a new password.
-	if change.SeenTimestamp == 0 && slices.ContainsFunc(s.Users, func(user security.UserEntry) bool {
-		return user.Role == security.RoleReadOnly && user.WriteKeyPatterns != nil
-	}) {
-		return errors.New("a read-only user has write_keys, which this release of the command cannot read; use the nodes' release")
 	}
 	return s.recordChange(userKeyPrefix+change.User.Name, change)
 }

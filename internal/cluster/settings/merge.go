@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/security"
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // The keys of Settings.ChangedAt are leasePeriodKey, visibilityKey, and userKeyPrefix with a user's name.
@@ -27,9 +26,6 @@ func (s *Settings) isForgotten(changedAt uint64) bool {
 
 // recordChange notes in the successor s that change sets key. It refuses a change that a later command has overtaken.
 func (s *Settings) recordChange(key string, change Change) error {
-	if s.ClusterVersion < topology.ClusterVersion8 { // Earlier nodes drop ChangedAt.
-		return nil
-	}
 	if changedAt := s.ChangedAt[key]; change.SeenTimestamp != 0 && changedAt > change.SeenTimestamp && changedAt != s.Timestamp {
 		return fmt.Errorf("another command has changed %s since this one started; check it, and repeat the command if it still applies", key)
 	}

@@ -7,12 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 // Each node makes its own changes, as with --without-quorum on every side of a partition.
@@ -46,22 +44,6 @@ func TestForkedSettingsConvergeAndKeepEveryRemoval(t *testing.T) {
 	}
 }
 
-func TestChangeWithoutQuorumUndoesNoRemovalBeforeVersion8(t *testing.T) {
-	base := applyChange(t, &Settings{ClusterVersion: topology.ClusterVersion7}, newUserChange(security.AddUser, "contractor"))
-	base.RequestIDs = nil
-	majority, err := base.ApplyChange(newUserChange(security.RemoveUser, "contractor"), testDefaults, testTime.Add(time.Second))
-	require.NoError(t, err)
-	isolated, err := base.ApplyChange(Change{Assignments: []string{"lease_period=9s"}, SkipsQuorum: true}, testDefaults, testTime.Add(time.Hour))
-	require.NoError(t, err)
-	require.Equal(t, isolated, base.Merge(isolated))
-	for range 2 {
-		majority, isolated = majority.Merge(isolated), isolated.Merge(majority)
-	}
-	require.Equal(t, majority, isolated)
-	require.Equal(t, testDefaults.Users, majority.Users)
-	require.Equal(t, 9*time.Second, majority.LeasePeriods.Max)
-}
-
 // After a recovery with data loss, the survivors change settings that lack a removal. A node that has it returns later.
 func TestRemovalThatRecoveryLostReturnsWithItsNode(t *testing.T) {
 	defaults := testDefaults
@@ -76,15 +58,15 @@ func TestRemovalThatRecoveryLostReturnsWithItsNode(t *testing.T) {
 	}
 }
 
-func TestRemovalThatRecoveryLostReturnsBeforeVersion8(t *testing.T) {
-	base := applyChange(t, &Settings{ClusterVersion: topology.ClusterVersion7}, newUserChange(security.AddUser, "contractor"))
+func TestLostRemovalFromSettingsOfVersion7Returns(t *testing.T) {
+	base := applyChange(t, &Settings{ClusterVersion: 7}, newUserChange(security.AddUser, "contractor"))
 	base.RequestIDs = nil
 	returning, err := base.ApplyChange(newUserChange(security.RemoveUser, "contractor"), testDefaults, testTime.Add(time.Second))
 	require.NoError(t, err)
 	require.Equal(t, testDefaults.Users, base.Merge(returning).Users, "without a change by the survivors")
 	survivor, err := base.ApplyChange(Change{Assignments: []string{"lease_period=3s"}}, testDefaults, testTime.Add(time.Hour))
 	require.NoError(t, err)
-	assert.Equal(knownissue.ExpectFailure(t, "lost-removal-before-version-8"), testDefaults.Users, survivor.Merge(returning.Merge(survivor)).Users)
+	require.Equal(t, testDefaults.Users, survivor.Merge(returning.Merge(survivor)).Users)
 }
 
 func TestDelayedChangeDoesNotUndoLaterOne(t *testing.T) {
@@ -115,17 +97,11 @@ func TestRoleChangesWidenNoKeyPatterns(t *testing.T) {
 			Name: "purchase", Role: role, WriteKeyPatterns: writeKeyPatterns, PasswordHashes: []security.PasswordHash{{1}},
 		}}}
 	}
-	added := applyChange(t, &Settings{ClusterVersion: topology.ClusterVersion7}, buildChange(security.AddUser, security.RoleReadWrite, "*:spent"))
-	_, err := added.ApplyChange(buildChange(security.ChangeUser, security.RoleReadOnly), testDefaults, testTime)
-	require.ErrorContains(t, err, "--write-keys")
-
-	added.ClusterVersion = topology.ClusterVersion8
+	added := applyChange(t, &Settings{ClusterVersion: topology.ClusterVersion8}, buildChange(security.AddUser, security.RoleReadWrite, "*:spent"))
 	suspended := applyChange(t, added, buildChange(security.ChangeUser, security.RoleReadOnly))
-	_, err = suspended.ApplyChange(newUserChange(security.AddUser, "other"), testDefaults, testTime)
-	require.ErrorContains(t, err, "use the nodes' release")
 	restored := applyChange(t, suspended, buildChange(security.ChangeUser, security.RoleReadWrite))
 	require.Equal(t, []string{"*:spent"}, restored.Users[1].WriteKeyPatterns)
 
-	_, err = applyChange(t, added, buildChange(security.ChangeUser, security.RoleMonitor)).ApplyChange(buildChange(security.ChangeUser, security.RoleReadWrite), testDefaults, testTime)
+	_, err := applyChange(t, added, buildChange(security.ChangeUser, security.RoleMonitor)).ApplyChange(buildChange(security.ChangeUser, security.RoleReadWrite), testDefaults, testTime)
 	require.ErrorContains(t, err, "--keys")
 }

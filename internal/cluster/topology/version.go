@@ -2,16 +2,19 @@ package topology
 
 // ClusterVersion is a wire version that every member supports. A node produces a form that other nodes store or must
 // evaluate alike only if its configuration has the form's version, but accepts the form at any time, because a new
-// configuration reaches the nodes one by one. Zero means 6, the last version without this field.
+// configuration reaches the nodes one by one.
+//
+// A node with an empty disk has zero, and the files of earlier releases can have zero or 7. Those count as
+// MinClusterVersion, but stay unchanged: the transport admits more peers once it knows that the cluster has that version.
 type ClusterVersion uint16
 
 const (
-	// ClusterVersion7 is the first version that a configuration states.
-	ClusterVersion7 ClusterVersion = 7
-	// ClusterVersion8 follows the version of release 15a9483. docs/network.md lists its forms.
+	// ClusterVersion8 is the version of release b1d367f.
 	ClusterVersion8 ClusterVersion = 8
 	// ClusterVersion9 follows the version of release b1d367f. Each of its forms has a method of Cluster named Supports...
 	ClusterVersion9 ClusterVersion = 9
+	// MinClusterVersion is the lowest version at which this release runs.
+	MinClusterVersion = ClusterVersion8
 	// LatestClusterVersion is the version of a new cluster.
 	LatestClusterVersion = ClusterVersion9
 )

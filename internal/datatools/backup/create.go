@@ -34,7 +34,6 @@ type Cluster interface {
 	GetClusterID() uint64
 	GetRangeCount() int
 	GetKeyPatterns() []string
-	CheckReleases(ctx context.Context) error
 	GetCurrentCursor(ctx context.Context) (*changestream.Cursor, error)
 	Read(ctx context.Context, options changestream.ReadOptions, consumer changestream.Consumer) error
 }
@@ -64,7 +63,6 @@ func (j *CreateJob) Run(ctx context.Context) (Summary, error) {
 	} else if err := j.setTargetToPresent(ctx); err != nil {
 		return Summary{}, err
 	}
-	defer watchReleases(ctx, j.Cluster, j.warnOfEarlierRelease)()
 	err := j.recordStream(ctx, true)
 	for {
 		switch {

@@ -176,8 +176,6 @@ func (c *modelCluster) getRangeCursor() changestream.RangeCursor {
 	return changestream.RangeCursor{Term: c.term, Index: c.getLastIndex(), CompleteTime: c.now}
 }
 
-func (*modelCluster) CheckReleases(context.Context) error { return nil }
-
 func (c *modelCluster) GetCurrentCursor(context.Context) (*changestream.Cursor, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

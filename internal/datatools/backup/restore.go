@@ -68,9 +68,6 @@ func (j *RestoreJob) Run(ctx context.Context) (_ *RestoreReport, err error) {
 	if j.runStart, err = j.Cluster.GetCurrentCursor(ctx); err != nil {
 		return nil, err
 	}
-	if err := j.Cluster.CheckReleases(ctx); err != nil {
-		return nil, cmp.Or(context.Cause(ctx), newReleaseRefusal(err))
-	}
 	beganAt := j.runStart.GetCompleteTime()
 	if j.Start != nil {
 		beganAt = cmp.Or(j.BeganAt, start.GetCompleteTime())
@@ -89,9 +86,7 @@ func (j *RestoreJob) Run(ctx context.Context) (_ *RestoreReport, err error) {
 	follower.Go(func() {
 		j.cancel(fmt.Errorf("follow the cluster's deletions: %w", j.fence.followDeletions(ctx, j.Cluster, j.Match)))
 	})
-	stopWatching := watchReleases(ctx, j.Cluster, func(err error) { j.cancel(newReleaseRefusal(err)) })
 	err = j.restoreKeys(ctx)
-	stopWatching()
 	return j.report, cmp.Or(context.Cause(ctx), err)
 }
 

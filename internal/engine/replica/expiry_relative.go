@@ -12,7 +12,7 @@ import (
 // until its intent arrives.
 
 func (e *Engine) needsIntentLead(request *command.Request) bool {
-	return request.HasRelativeExpiry() && !e.maySchedule(request) && len(e.cluster.Nodes) > 1 && e.hasEntryStamps() && e.canStampExactly()
+	return request.HasRelativeExpiry() && !e.maySchedule(request) && len(e.cluster.Nodes) > 1 && e.canStampExactly()
 }
 
 // isResumingWrites reports whether l may still get writes that have waited for a failover. Their time bound has no room for

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/redis/command"
@@ -67,7 +66,6 @@ type expiryScan struct {
 	// Keys are deleted up to expiredUntil, and deadlines sampled up to sampledUntil, which is zero without seals.
 	expiredUntil, sampledUntil int64
 	keyCount, maxKeyCount      int // Of keys to delete.
-	deletionLength             int // The most keys of one request.
 	cursor                     int
 	results                    []expiryResult
 }
@@ -88,23 +86,17 @@ func (e *Engine) runExpiry() {
 		return
 	}
 	earliest, replicas := time.Duration(e.clock.expiryTime.Earliest), e.replicaList
-	scan := &expiryScan{store: e.options.Store, startedAt: e.clock.now, expiredUntil: earliest.Milliseconds(), cursor: e.maintenance.expiryCursor, deletionLength: 1}
-	if e.supportsSeals() {
-		scan.deletionLength = maxDeletionLength
-	}
-	if e.maintenance.pendingDeletionCount == 0 || e.supportsSeals() && e.maintenance.pendingDeletionCount < maxPendingDeletionCount {
+	scan := &expiryScan{store: e.options.Store, startedAt: e.clock.now, expiredUntil: earliest.Milliseconds(), cursor: e.maintenance.expiryCursor}
+	if e.maintenance.pendingDeletionCount < maxPendingDeletionCount {
 		scan.maxKeyCount = scanKeyCount
 	}
-	if e.supportsSeals() && e.visibility.Load().Mode != ScheduleNone && e.clock.expiryTime.IsBounded() {
+	if e.visibility.Load().Mode != ScheduleNone && e.clock.expiryTime.IsBounded() {
 		// The store indexes deadlines by whole seconds.
 		scan.sampledUntil = (earliest + rangelog.SealLimit + 2*expiryScanInterval + time.Second).Truncate(time.Second).Milliseconds() - 1
 	}
 	e.maintenance.isScanningExpiry, e.maintenance.nextExpiryScanAt = true, e.clock.now.Add(expiryScanInterval)
 	e.run(ReadQueue, func() error { return scan.scanRanges(replicas) }, func() { e.finishExpiryScan(scan) })
 }
-
-// supportsSeals reports whether every node decodes seals, and deletions of several expired keys.
-func (e *Engine) supportsSeals() bool { return e.cluster.HasClusterVersion(topology.ClusterVersion7) }
 
 func (s *expiryScan) scanRanges(replicas []*replica) (err error) {
 	firstIndex := s.cursor
@@ -175,7 +167,7 @@ func (s *expiryScan) buildDeletions(r *replica) (deletions []*command.Request, e
 	var keyCount, valueBytes, batchedBytes int
 	err = s.store.VisitExpiringKeys(r.id, 0, s.expiredUntil, func(write *storage.Write) bool {
 		keys, keyCount, valueBytes = append(keys, bytes.Clone(write.Key)), keyCount+1, valueBytes+len(write.Value)
-		if len(keys) == s.deletionLength || valueBytes-batchedBytes >= maxDeletionBytes {
+		if len(keys) == maxDeletionLength || valueBytes-batchedBytes >= maxDeletionBytes {
 			deletions, keys, batchedBytes = append(deletions, command.NewExpiryRequest(keys...)), nil, valueBytes
 		}
 		return keyCount < maxRangeKeyCount && valueBytes < maxRangeValueBytes

@@ -15,7 +15,7 @@ import (
 // membership change, whose release can depend on holders that know of its commit.
 func (r *replica) pushUncommitted(holder *subscriber) {
 	cursor, committed := &holder.feed, r.Log.GetLast()
-	if !r.isVoting() || !r.engine.canPostpone() || !r.voter.log.HasPosition(committed) {
+	if !r.isVoting() || !r.voter.log.HasPosition(committed) {
 		return
 	}
 	sent := committed

@@ -17,6 +17,10 @@ import (
 func (n *testNode) submitCommand(arguments ...[]byte) *string {
 	request, err := command.Parse(2, arguments)
 	n.cluster.requireNoError(err)
+	return n.submitRequest(request)
+}
+
+func (n *testNode) submitRequest(request *command.Request) *string {
 	reply := new(string)
 	n.engine.Submit(request, func(encoded []byte, _ bool) { *reply = string(encoded) })
 	return reply

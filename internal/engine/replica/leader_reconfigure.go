@@ -97,9 +97,7 @@ func (v *voter) canAddVoter(id topology.NodeID) bool {
 	if holder == nil || holder.flags&^(message.IsVoterFlag|message.IsRequiredFlag) != message.IsLoadedFlag || !holder.stream.isGranted {
 		return false
 	}
-	// A node of wire version 7 takes the voter role only after its addition.
-	isOldRelease := !e.cluster.HasClusterVersion(topology.ClusterVersion8) && holder.flags&message.IsVoterFlag == 0 && e.clock.now.Sub(v.leader.pendingSince) > e.timing.Period
-	return r.isCoveredBy(e.peers[id]) || isOldRelease
+	return r.isCoveredBy(e.peers[id])
 }
 
 // hasSuccessorInSite reports whether another of voters is at the site of the node.

@@ -4,17 +4,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
-func (e *Engine) hasEntryStamps() bool { return e.cluster.HasClusterVersion(topology.ClusterVersion7) }
-
 // encodeEntry returns the data of a command entry that is not visible before when.
 func (v *voter) encodeEntry(p *proposal, when rangelog.Schedule, outcome command.Outcome) []byte {
 	e := v.replica.engine
-	if len(outcome.Writes) == 0 || !e.hasEntryStamps() {
+	if len(outcome.Writes) == 0 {
 		return rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes)
 	}
 	stamp, isInexact := v.assignStamp(when), when.VisibleAt <= e.clock.expiryTime.Latest && !e.canStampExactly()

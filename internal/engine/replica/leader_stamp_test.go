@@ -42,9 +42,6 @@ func TestTimestampsOfALeader(t *testing.T) {
 	entry, err := rangelog.DecodeEntry(storage.Position{}, encodeEntry(rangelog.Schedule{VisibleAt: start}))
 	require.NoError(t, err)
 	require.Equal(t, start+day+millisecond, entry.GetTime())
-
-	e.cluster = e.cluster.WithClusterVersion(0)
-	require.Equal(t, rangelog.EncodeCommand(rangelog.RequestID{}, rangelog.Schedule{}, nil, outcome.Writes), encodeEntry(rangelog.Schedule{}))
 }
 
 func TestEvaluationTimeFollowsLastTimestamp(t *testing.T) {

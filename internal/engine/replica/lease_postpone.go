@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/lease"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/message"
@@ -57,9 +56,6 @@ func (r *replica) broadcastRelease(isUrgent bool) {
 	}
 	r.broadcastBytes(message.Release(index).AppendTo(r.appendPromiseTime(records, index), r.id), isUrgent)
 }
-
-// canPostpone reports whether every node obeys promises, and accepts uncommitted entries.
-func (e *Engine) canPostpone() bool { return e.cluster.HasClusterVersion(topology.ClusterVersion7) }
 
 // recordPromise takes the index of a Cover or a Release from a covering voter.
 func (r *replica) recordPromise(l *link, index uint64) {
@@ -193,9 +189,6 @@ func (v *voter) hasOrphanedIntent() bool {
 // checkPostponement reports whether the range has an entry that may become overdue.
 func (r *replica) checkPostponement() (isActive bool) {
 	e := r.engine
-	if !e.canPostpone() {
-		return false
-	}
 	if e.options.PolicyOverride.ApplyToChoice(false) {
 		r.postponeEntries()
 	}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/network/transport"
@@ -11,7 +10,7 @@ import (
 // would fill the request channel and the holder's queues, ahead of the reads and writes that are forwarded after it.
 
 func (op *operation) awaitRemoteAdmission() {
-	if op.needsEntry && op.request.Priority.IsBulk() && op.replica.engine.cluster.HasClusterVersion(topology.ClusterVersion7) {
+	if op.needsEntry && op.request.Priority.IsBulk() {
 		op.isQueuedRemotely = true
 		op.request.ReportQueued(1)
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/lease"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/message"
@@ -60,8 +59,6 @@ type operation struct {
 	// acceptDeadline bounds the deadlines of the write's copies, and is zero if they have none. copiesExpireAt is the
 	// running time of the latest.
 	acceptDeadline, copiesExpireAt clock.Instant
-	// mayMeetOldRelease is set before cluster version 8, when a node on the write's path may ignore its deadline.
-	mayMeetOldRelease bool
 	// uncertainReply is set once the write is abandoned, and waits for copiesExpireAt.
 	uncertainReply []byte
 
@@ -128,7 +125,7 @@ func (e *Engine) startOperation(request *command.Request, source message.Hop, ti
 func (e *Engine) newOperation(request *command.Request, source message.Hop, timeout time.Duration, done func([]byte, message.Outcome)) *operation {
 	op := &operation{
 		replica: e.getReplica(e.locateRequest(request)), request: request, hop: source,
-		arrivedAt: e.clock.now, done: done, needsEntry: !request.IsReadOnly, mayMeetOldRelease: !e.cluster.HasClusterVersion(topology.ClusterVersion8),
+		arrivedAt: e.clock.now, done: done, needsEntry: !request.IsReadOnly,
 	}
 	op.arrival = op.replica.getCurrentArrival()
 	op.setDeadline(e.clock.now.Add(timeout))
@@ -166,7 +163,7 @@ func (op *operation) getMemorySize() int64 {
 // encodePayload keeps no copy, which would add half to the memory of a queued write.
 func (op *operation) encodePayload() []byte {
 	buffer := make([]byte, 0, op.request.GetSize()+len(op.request.User)+32)
-	if op.needsEntry && op.replica.engine.hasEntryStamps() {
+	if op.needsEntry {
 		return op.request.AppendWithUser(buffer)
 	}
 	return op.request.Append(buffer)

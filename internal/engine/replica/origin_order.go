@@ -13,7 +13,7 @@ import (
 var replyDeadlinePassed = command.EncodeTryAgain("timeout before the command was sent to the leader")
 
 // uncertainWrite is an abandoned write that may still take effect. Only its own path keeps later writes behind it, so
-// other paths are closed to its keys until its deadline. If a node may ignore that, they are closed for as long as a
+// other paths are closed to its keys until its deadline. If it has none, they are closed for as long as a
 // command that was pipelined behind it can still be waiting.
 type uncertainWrite struct {
 	path     *peer
@@ -24,7 +24,7 @@ type uncertainWrite struct {
 
 func (op *operation) recordUncertainWrite() {
 	r, e, duration := op.replica, op.replica.engine, op.getCopyLifetime()
-	if op.acceptDeadline == 0 || op.mayMeetOldRelease { // The reply may wait behind others until the write's own timeout.
+	if op.acceptDeadline == 0 { // The reply may wait behind others until the write's own timeout.
 		duration = max(clientTimeout-e.clock.now.Sub(op.arrivedAt), 0) + clientTimeout
 	}
 	if op.path == nil || duration <= 0 {

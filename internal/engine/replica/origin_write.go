@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/lineage"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/message"
@@ -59,9 +58,7 @@ func (r *replica) sendWrite(index int) {
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, OriginNode: e.self.id,
 		AfterIndex: r.Log.GetLastIndex(), IsResent: op.isResent, Payload: op.encodePayload(), Arrival: op.arrival,
 	}}
-	if op.request.Priority == command.UnpipelinedPriority || e.cluster.HasClusterVersion(topology.ClusterVersion7) {
-		p.Priority = uint64(op.request.Priority)
-	}
+	p.Priority = uint64(op.request.Priority)
 	if index > 0 {
 		p.Previous = r.writes[index-1].sequence
 	}

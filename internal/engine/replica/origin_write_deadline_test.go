@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/cluster/settings"
@@ -15,7 +14,6 @@ import (
 	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/storage/memory"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 // newTestProposal returns a write that loads the key card.
@@ -82,7 +80,7 @@ func TestWriteWithoutDeadlineCapsPrioritiesUntilAfterItsLatestReply(t *testing.T
 	require.Equal(t, command.UnpipelinedPriority, newWrite(command.UnpipelinedPriority).getForwardPriority())
 }
 
-func TestWriteAtAnEmptiedNodeWaitsForTheClusterVersion(t *testing.T) {
+func TestWriteAtAnEmptiedNodeHasADeadline(t *testing.T) {
 	c := newTestCluster(t)
 	c.nodes[0].engine.SetSettings(&settings.Settings{Timestamp: 10, ClusterVersion: topology.ClusterVersion8})
 	c.runFor(time.Second)
@@ -95,24 +93,4 @@ func TestWriteAtAnEmptiedNodeWaitsForTheClusterVersion(t *testing.T) {
 	c.setLinks(linkOpen, transport.RequestChannel, listNodes(emptied), c.nodes)
 	c.runFor(time.Second)
 	require.Contains(t, c.awaitReply(c.nodes[0].submitCommand([]byte("GET"), []byte("card"))), "frozen")
-}
-
-// A leader of an earlier release reads a proposal without its deadline.
-func TestUncertainWritePrecedesItsSuccessorAtALeaderWithoutDeadlines(t *testing.T) {
-	c := newTestCluster(t)
-	origin := c.nodes[testVoterCount]
-	c.setLinks(linkDelayed, transport.RequestChannel, listNodes(origin), c.nodes)
-	require.Contains(t, c.awaitReply(origin.submitSet([]byte("active"))), "UNCERTAIN")
-	require.Equal(t, command.ReplyOK, c.awaitReply(c.nodes[0].submitSet([]byte("frozen"))))
-	for index, delayed := range c.messages {
-		if d := message.NewDecoder(delayed.payload, 1); c.getLinkState(delayed) == linkDelayed && d.ReadNext() {
-			proposed := d.ReadProposal()
-			proposed.Deadline = message.Deadline{}
-			c.messages[index].payload = proposed.AppendTo(nil, d.Range)
-		}
-	}
-	clear(c.links)
-	c.runFor(time.Second)
-	value := c.awaitReply(c.nodes[0].submitCommand([]byte("GET"), []byte("card")))
-	assert.Contains(knownissue.ExpectFailure(t, "uncertain-write-before-version-8"), value, "frozen")
 }

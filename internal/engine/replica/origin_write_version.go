@@ -12,17 +12,14 @@ import (
 func (op *operation) applyClusterVersion() bool {
 	op.acceptDeadline = clock.Never
 	switch r, e := op.replica, op.replica.engine; {
-	case e.cluster.HasClusterVersion(topology.ClusterVersion8):
-		op.mayMeetOldRelease = false
+	case !op.request.NeedsVersion9 || e.cluster.HasClusterVersion(topology.ClusterVersion9):
 		return true
-	case e.leases.settingsConfirmedAt == 0 && (r.hasLiveMajority() || r.mayRegainMajority()):
+	case e.leases.settingsConfirmedAt != 0:
+		op.finish([]byte(command.ReplyNeedsVersion9), message.Refused)
+	case r.hasLiveMajority() || r.mayRegainMajority():
 		r.holdWrite(op)
-	case e.leases.settingsConfirmedAt == 0:
-		op.refuse()
-	case op.request.NeedsVersion7 && !e.cluster.HasClusterVersion(topology.ClusterVersion7):
-		op.finish([]byte(command.ReplyNeedsVersion7), message.Refused)
 	default:
-		return true
+		op.refuse()
 	}
 	return false
 }

@@ -72,8 +72,7 @@ func (e *Engine) isNeighbor(p *peer) bool {
 // recordConfirmation follows the records of an accepted reply.
 func (e *Engine) recordConfirmation(s *holderStream, echoAt clock.Instant) {
 	// Settings that were changed without a quorum are newer than the voter's, and lack its changes until it has merged them.
-	// A voter of wire version 7 announces none.
-	if timestamp := uint64(s.peerTimestamp); timestamp == e.settings.Timestamp || timestamp == 0 ||
+	if timestamp := uint64(s.peerTimestamp); timestamp == e.settings.Timestamp ||
 		timestamp < e.settings.Timestamp && int64(e.clock.now) < e.leases.confirmedUntil.Load() {
 		if s.confirmedAt = echoAt; s.hasConfirmationAge {
 			e.leases.relayedConfirmationAt = max(e.leases.relayedConfirmationAt, echoAt.Add(-s.confirmationAge))

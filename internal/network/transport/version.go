@@ -3,11 +3,13 @@ package transport
 import (
 	"fmt"
 	"sync"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // The wire versions of this build. docs/network.md has the rules for changing them.
 const (
-	minWireVersion = 8
+	minWireVersion = WireVersion(topology.MinClusterVersion)
 	maxWireVersion = 9
 )
 

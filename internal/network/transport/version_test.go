@@ -97,7 +97,7 @@ func TestVersion5GetsRefusalThatItCanDecode(t *testing.T) {
 	require.NoError(t, err)
 	reply, err := io.ReadAll(connection)
 	require.NoError(t, err)
-	require.Equal(t, []byte{'L', 'K', 'V', 'P', minWireVersion, 0}, reply[:6])
+	require.Equal(t, []byte{'L', 'K', 'V', 'P', byte(minWireVersion), 0}, reply[:6])
 	require.Equal(t, 1, receiver.countLogLines("no common wire version: the peer supports 5 and"))
 }
 

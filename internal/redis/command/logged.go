@@ -40,8 +40,6 @@ func (r *Request) ConvertReply(reply []byte) []byte {
 	switch {
 	case reply[0] == '-' || len(r.watches) > 0:
 		return reply
-	case len(elements) == 0:
-		return replyOnceUnsupported
 	case r.isSingleCommand:
 		return elements
 	case r.isLoggedRead:

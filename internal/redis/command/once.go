@@ -16,8 +16,7 @@ import (
 )
 
 // On the wire, "ONCE id-key seconds command ..." is the command in a transaction that watches id-key. That watch has
-// the retention in ms as its Version, and 2*(the command's index + 1) as its Digest. No record has such a digest, so
-// a node without ONCE relays the request unchanged, and as a leader aborts it with no effect.
+// the retention in ms as its Version, and 2*(the command's index + 1) as its Digest. No record has such a digest.
 
 const (
 	onceCommandIndex = 3
@@ -27,8 +26,6 @@ const (
 	errOnceMismatch Error = "ERR the id-key of ONCE was used for a different command, or holds another value"
 	errOnceKeyReuse Error = "ERR the id-key of ONCE is also a key of its command"
 )
-
-var replyOnceUnsupported = EncodeTryAgain("the leader of the key's range runs a release without ONCE; finish the upgrade")
 
 // onceGuard makes an operation take effect only if its id-key is absent.
 type onceGuard struct {

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
-	"github.com/leasekv/leasekv/internal/base/wire"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/storage"
 )
@@ -85,23 +84,6 @@ func TestOnceRecordEncoding(t *testing.T) {
 	store := testStore{}
 	store.runScript(t, testTime, "ONCE {a}1 10 INCRBY a 5 => :5")
 	require.Equal(t, "once1:6c379928460db869b2e3375ef746e5c2::5\r\n", string(store["{a}1"].Value))
-}
-
-func TestLeaderWithoutOnceRefusesIt(t *testing.T) {
-	for _, protocol := range []int{2, 3} {
-		request, err := Parse(protocol, splitArguments("ONCE {a}1 10 SET a 1"))
-		require.NoError(t, err)
-		// That release decodes like this one, except for decodeOnceGuards.
-		reader := wire.NewReader(request.encoded[3:])
-		builder := requestBuilder{request: &Request{protocol: protocol, kind: request.kind}}
-		require.NoError(t, builder.readBody(&reader))
-		require.Equal(t, "set", builder.request.operations[0].spec.Name)
-		for _, record := range []storage.Record{{}, {Exists: true}} {
-			outcome := builder.request.Evaluate([]storage.Record{record, record}, testTime)
-			require.Empty(t, outcome.Writes)
-			require.Equal(t, replyOnceUnsupported, request.ConvertReply(outcome.Reply))
-		}
-	}
 }
 
 func FuzzStoredOnceReply(f *testing.F) {

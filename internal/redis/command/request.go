@@ -42,8 +42,8 @@ type Request struct {
 	IsReadOnly bool
 	// IsBlind is set if the outcome does not depend on the current records, so Evaluate accepts zero records.
 	IsBlind bool
-	// NeedsVersion7 is set if one of the commands has FlagVersion7.
-	NeedsVersion7 bool
+	// NeedsVersion9 is set if one of the commands has FlagVersion9.
+	NeedsVersion9 bool
 
 	// User is the name of the client's user, or empty. Only AppendWithUser encodes it.
 	User string
@@ -205,7 +205,7 @@ func Decode(data []byte) (*Request, error) {
 	for index := range request.operations {
 		if request.operations[index].spec.Flags&FlagWrite != 0 {
 			request.IsReadOnly = false
-			request.NeedsVersion7 = request.NeedsVersion7 || request.operations[index].spec.Flags&FlagVersion7 != 0
+			request.NeedsVersion9 = request.NeedsVersion9 || request.operations[index].spec.Flags&FlagVersion9 != 0
 		}
 	}
 	return request, nil

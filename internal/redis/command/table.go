@@ -24,8 +24,8 @@ const (
 	FlagNoAuth
 	// FlagNested marks a command that runs another. Its Spec does not describe the keys of that command.
 	FlagNested
-	// FlagVersion7 marks a command that nodes of wire version 6 cannot decode.
-	FlagVersion7
+	// FlagVersion9 marks a command that nodes of wire version 8 cannot decode.
+	FlagVersion9
 )
 
 // Spec describes a command. A command without keys is executed by the server.
@@ -64,7 +64,7 @@ var specs = []*Spec{
 	{"mset", -3, FlagWrite, 1, -1, 2, parseMultipleSet, nil, evaluateMultipleSet},
 	{"msetnx", -3, FlagWrite, 1, -1, 2, checkPairs, nil, evaluateMultipleSetIfAbsent},
 	{"getset", 3, FlagWrite, 1, 1, 1, parseGetAndSet, nil, evaluateSet},
-	{"setifunchanged", -5, FlagWrite | FlagVersion7, 1, 1, 1, parseSetIfUnchanged, nil, evaluateSetIfUnchanged},
+	{"setifunchanged", -5, FlagWrite, 1, 1, 1, parseSetIfUnchanged, nil, evaluateSetIfUnchanged},
 	{"del", -2, FlagWrite | FlagSplit, 1, -1, 1, nil, nil, evaluateDelete},
 	{"unlink", -2, FlagWrite | FlagSplit, 1, -1, 1, nil, nil, evaluateDelete},
 	{"getdel", 2, FlagWrite, 1, 1, 1, nil, nil, evaluateGetAndDelete},

@@ -21,8 +21,8 @@ const (
 
 const unchangedValueIndex = 5
 
-// ReplyNeedsVersion7 answers a request with NeedsVersion7 in a cluster of an earlier version.
-const ReplyNeedsVersion7 = "-ERR the command needs cluster version 7; run leasekv upgrade finish\r\n"
+// ReplyNeedsVersion9 answers a request with NeedsVersion9 in a cluster of an earlier version.
+const ReplyNeedsVersion9 = "-ERR the command needs cluster version 9; run leasekv upgrade finish\r\n"
 
 type unchangedArguments struct{ index, absentIndex, expiresAt int64 }
 

@@ -31,7 +31,6 @@ func TestSetIfUnchanged(t *testing.T) {
 	} {
 		request, err := Parse(2, bytes.Fields([]byte("SETIFUNCHANGED key "+test.arguments)))
 		require.NoError(t, err)
-		require.True(t, request.NeedsVersion7)
 		expected := Outcome{Reply: []byte(test.expectedReply)}
 		if test.expectedWrite != nil {
 			expected.Writes = []storage.Write{{Key: []byte("key"), Record: *test.expectedWrite}}

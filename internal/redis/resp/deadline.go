@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
-	"github.com/leasekv/leasekv/internal/base/wire"
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
@@ -29,7 +27,7 @@ func ParseClientDeadline(argument []byte) (time.Duration, error) {
 }
 
 // handleClientDeadline sets the node's elapsed time from which the connection's next writes are no longer accepted, so
-// that a client can abandon them safely. It replies with the current time, and whether the leaders enforce deadlines too.
+// that a client can abandon them safely. It replies with the current time, and 1, which means that the leaders enforce deadlines too.
 func (c *connection) handleClientDeadline(arguments [][]byte) error {
 	deadline, err := ParseClientDeadline(arguments[2])
 	if err != nil {
@@ -38,7 +36,7 @@ func (c *connection) handleClientDeadline(arguments [][]byte) error {
 	c.pipeline.clientDeadline = clock.Instant(deadline)
 	c.appendArrayHeader(2)
 	c.output = command.AppendInteger(c.output, time.Duration(c.server.backend.ReadElapsedTime()).Milliseconds())
-	c.appendInteger(int(wire.EncodeBool(c.server.backend.GetCluster().HasClusterVersion(topology.ClusterVersion8))))
+	c.appendInteger(1)
 	return nil
 }
 

@@ -13,7 +13,7 @@ func TestFormatVersionFollowsHighestClusterVersion(t *testing.T) {
 	for _, step := range []struct {
 		clusterVersion topology.ClusterVersion
 		expectedFormat int
-	}{{0, 3}, {7, 3}, {8, 4}, {7, 4}, {9, 5}, {8, 5}} {
+	}{{0, 4}, {7, 4}, {8, 4}, {9, 5}, {8, 5}} {
 		directory, err := Open(path, Options{NodeID: 1, NodeName: "tokyo-1"})
 		require.NoError(t, err)
 		require.NoError(t, directory.ForbidDowngrade(step.clusterVersion))

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	formatVersion = 2
-	// Later formats have the same files, which may hold the forms of the cluster version that is clusterVersionOffset higher.
+	// From 2 on, all formats have the same files. They may hold the forms of the cluster version that is clusterVersionOffset higher.
 	clusterVersionOffset = 4
+	minFormatVersion     = int(topology.MinClusterVersion) - clusterVersionOffset
 	latestFormatVersion  = int(topology.LatestClusterVersion) - clusterVersionOffset
 	identityFileName     = "identity.json"
 )
@@ -50,7 +50,7 @@ func (d *Directory) loadIdentity() error {
 		return err
 	}
 	d.identity = identity{
-		FormatVersion: max(formatVersion, stored.FormatVersion), NodeID: d.options.NodeID, NodeName: d.options.NodeName, ClusterID: stored.ClusterID,
+		FormatVersion: max(minFormatVersion, stored.FormatVersion), NodeID: d.options.NodeID, NodeName: d.options.NodeName, ClusterID: stored.ClusterID,
 		DeploymentID: cmp.Or(d.options.DeploymentID, stored.ClusterID), DirectoryID: cmp.Or(stored.DirectoryID, rand.Uint64()),
 		IsMigrating: stored.IsMigrating || stored.FormatVersion == 1,
 	}
@@ -148,12 +148,12 @@ func (d *Directory) FinishMigration() error {
 	return d.saveIdentity(next)
 }
 
-// ForbidDowngrade durably makes the releases before version refuse the directory. A version below 7 counts as 7.
+// ForbidDowngrade durably makes the releases before version refuse the directory.
 func (d *Directory) ForbidDowngrade(version topology.ClusterVersion) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	next := d.identity
-	next.FormatVersion = max(next.FormatVersion, int(max(version, topology.ClusterVersion7))-clusterVersionOffset)
+	next.FormatVersion = max(next.FormatVersion, int(version)-clusterVersionOffset)
 	if next == d.identity {
 		return nil
 	}

@@ -107,7 +107,7 @@ func requireWholeContent(t *testing.T, formatVersion int) {
 		// The program of format 1 reads this field before any other file, and refuses a value above 1.
 		stored, err := disk.ReadFile(node.options.FileSystem, filepath.Join(node.path, identityFileName))
 		require.NoError(t, err)
-		require.Contains(t, string(stored), `"format_version": 2`)
+		require.Contains(t, string(stored), `"format_version": 4`)
 		require.NotContains(t, string(stored), "is_migrating")
 	}
 }

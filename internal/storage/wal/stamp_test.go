@@ -151,19 +151,6 @@ func TestLogStaysIntactAfterTheClockIsSetBack(t *testing.T) {
 	require.Equal(t, Intact, reopenLog(t, root, false).GetVerdict())
 }
 
-func TestCopyThatAnEarlierReleaseHasRecoveredIsNoCopy(t *testing.T) {
-	original, copied := t.TempDir(), t.TempDir()
-	reopenLog(t, original, true)
-	copyWithTimes(t, original, copied)
-	reopenLog(t, copied, true)
-	for _, name := range []string{originFileName, filepath.Join(stampDirectoryName, stampFileName)} { // An earlier release leaves these files unchanged.
-		content, err := os.ReadFile(filepath.Join(original, "wal", name))
-		require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(copied, "wal", name), content, 0o600)))
-	}
-	require.NoError(t, os.RemoveAll(filepath.Join(copied, "run")))
-	assert.False(knownissue.ExpectFailure(t, "copy-during-downgrade"), reopenLog(t, copied, false).IsCopy())
-}
-
 func TestRestoreWithoutStampFilesIsDetected(t *testing.T) {
 	root, backup := t.TempDir(), t.TempDir()
 	reopenLog(t, root, true)

@@ -172,10 +172,11 @@ func TestUpgradeFinishNeedsEveryMemberAndEndsDowngrades(t *testing.T) {
 		}
 	}
 	require.Contains(t, d.runTool("status"), "The upgrade is unfinished")
-	d.requireRefusal("leasekv upgrade finish", "config", "set", "lease_period=3s")
+	require.Equal(t, "8\n", d.runTool("config", "get", "cluster_version"))
+	d.runTool("config", "set", "visibility.mode=recent")
 	d.stopNode("d-0", syscall.SIGKILL)
 	d.requireRefusal("node d-0 does not answer", "upgrade", "finish")
-	requireDiskFormat(2)
+	requireDiskFormat(4)
 
 	d.startNode("d-0")
 	d.waitUntilReady()

@@ -90,7 +90,7 @@ func TestRollingUpgrade(t *testing.T) {
 	state, err := cluster.GetNodeStatus(ctx, &cluster.Nodes[0])
 	require.NoError(t, err)
 	oldVersion := state.MaxWireVersion
-	require.GreaterOrEqual(t, state.MinWireVersion, int(topology.ClusterVersion7), "a new cluster has version 7")
+	require.EqualValues(t, topology.LatestClusterVersion, state.MinWireVersion)
 
 	var writeCount atomic.Int64
 	replaceBinary := func(node devcluster.Node, path string, expectedVersion int) {

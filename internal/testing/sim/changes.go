@@ -191,7 +191,7 @@ func (r *changeReader) checkStamp(change changestream.Change, preceding, write a
 	target := r.slots[slices.IndexFunc(r.slots, func(target *slot) bool { return target.id == topology.HashSlot(change.Key) })]
 	id := findWriter(int(change.Key[len(change.Key)-1]-'a'), preceding, write)
 	index := slices.IndexFunc(target.operations, func(op *operation) bool { return op.id == id })
-	if index < 0 || r.startsAtVersion6 && change.User == "" { // Entries have no stamp before version 7.
+	if index < 0 {
 		return
 	}
 	op, stampedAt, visibleAt := target.operations[index], convertToSimulationTime(change.Time), write.appliedAt

@@ -26,9 +26,6 @@ func (p *process) SaveSettings(next *clustersettings.Settings) {
 
 // changeLeasePeriod sets another lease period for duration.
 func (s *simulation) changeLeasePeriod(target *node, duration time.Duration) {
-	if !s.cluster.HasClusterVersion(topology.ClusterVersion7) {
-		return
-	}
 	s.setLeasePeriod(target, s.leasePeriod*drawElement[time.Duration](s.random, 1, 2, 8, 12)/4)
 	s.schedule(duration, func() { s.setLeasePeriod(target, s.leasePeriod) })
 }

@@ -53,8 +53,6 @@ func (s *simulation) configureCluster(sites []topology.Site, nodes []topology.No
 	s.requireNoError(err)
 	if s.cluster != nil {
 		next.Version, next.LastNodeID = s.cluster.Version+1, s.cluster.GetNextNodeID()-1
-	} else if s.startsAtVersion6 {
-		next = next.WithClusterVersion(0)
 	}
 	if s.startsAtVersion8 {
 		next = next.WithClusterVersion(max(topology.ClusterVersion8, s.recordedSettings.ClusterVersion))

@@ -146,7 +146,7 @@ func TestRecoveryNeedsBothSilentVotersBesideAnEmptyOne(t *testing.T) {
 	})
 }
 
-func TestHolderOfWireVersion6WithAnAbandonedEpochStopsNoRange(t *testing.T) {
+func TestAbandonedEpochWithoutAncestryStopsNoRange(t *testing.T) {
 	assert.Nil(knownissue.ExpectFailure(t, "abandoned-epoch-at-old-release"), findViolation(t, "availability", useSites(3, 1), func(s *simulation) {
 		backup := s.backUpDisk(3)
 		s.suspendChecks()
@@ -165,7 +165,7 @@ func TestHolderOfWireVersion6WithAnAbandonedEpochStopsNoRange(t *testing.T) {
 		s.requireNoError(err)
 		metadata, err := rangelog.DecodeMetadata(states[0].Metadata)
 		s.requireNoError(err)
-		metadata.Membership.Origin = rangelog.EpochOrigin{} // That release reports no ancestry.
+		metadata.Membership.Origin = rangelog.EpochOrigin{} // Release 5fa2a26 stores no ancestry.
 		s.requireNoError(abandoned.store.Apply([]storage.Update{{Metadata: metadata.Encode()}}))
 		s.restoreDisk(4, abandoned)
 		s.runFor(3 * s.leasePeriod)

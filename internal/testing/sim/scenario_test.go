@@ -470,7 +470,6 @@ var snapshotScenarios = []scenario{
 		s.runFor(time.Second)
 	}},
 	{"remote-relay-restarts-during-forward", 3, 1, nil, (*simulation).restartRemoteRelay},
-	{"remote-relay-restarts-before-version-8", 3, 1, func(chosen *settings) { chosen.startsAtVersion6 = true }, (*simulation).restartRemoteRelay},
 	{"raft-snapshot-without-keys", 5, 0, useSnapshots, func(s *simulation) {
 		// Nodes 4 and 5 are offered Raft's snapshot but get no keys, so they must not replace nodes 2 and 3.
 		s.dropMessages(nodeIDs{4, 5}, allNodes)

@@ -51,8 +51,6 @@ type settings struct {
 	hasMixedVersions bool
 	// hasSealedKeys makes the clients of the first slot call startSealedKey.
 	hasSealedKeys bool
-	// startsAtVersion6 turns postponement and the early feed off until the first change of the configuration.
-	startsAtVersion6 bool
 	// startsAtVersion8 keeps the forms of cluster version 9 off until finishUpgrade, which a random run calls during its faults.
 	startsAtVersion8 bool
 	// hasEqualNonces gives every process the same nonce in its terms, which otherwise happens once in 16 million pairs.

@@ -42,9 +42,3 @@ func TestWriteOfALostConnectionPrecedesItsSuccessor(t *testing.T) {
 	isOverwritten := runLateProposal(t, getScenarioSettings(3, 1), 3*time.Second, func(s *simulation) { s.crashNode(s.getNode(4)) })
 	assert.False(knownissue.ExpectFailure(t, "write-outlives-its-connection"), isOverwritten)
 }
-
-func TestUncertainWritePrecedesItsSuccessorBeforeVersion8(t *testing.T) {
-	chosen := getScenarioSettings(3, 1)
-	chosen.startsAtVersion6 = true
-	assert.False(t, runLateProposal(t, chosen, longDelay, func(*simulation) {}))
-}
