@@ -24,11 +24,13 @@
 
 If the runtime directory is gone too, and the command runs in another directory, the node and the command have exactly the files and messages of the first `bootstrap`. That was taken as a proof that no fix exists. It overlooked the clock.
 
-**Fix.** `init` writes `bootstrap_before`, a day ahead, and the command refuses after it. It also refuses a file without the key, since the first files of existing clusters are the dangerous ones. The key is in no digest, so a new deadline needs no restart.
+**Fix.** `init` writes `bootstrap_before`, a day ahead, and the command refuses after it. It also refuses a file with a `deployment_id` and without the key, since the first files of existing clusters are the dangerous ones. The key is in no digest, so a new deadline needs no restart.
 
 **Not chosen.** A permit that a separate command writes into each data directory. It adds a step at every voter, and a provisioning script that repeats `bootstrap` would repeat that too.
 
-**Cost.** A file that is written by hand needs the key, and earlier releases refuse a file that has it.
+**Tried.** Requiring the key in every file. That broke each program that generates its own `cluster.toml`, as two test harnesses do. Such a file has no `deployment_id` either, and now has no deadline unless it states one.
+
+**Cost.** Earlier releases refuse a file that has the key.
 
 **What remains.** Before the deadline, the first `bootstrap` could also run at that very time, with the same files and messages, and must succeed. The end of `TestEmptiedFirstNodeRefusesBootstrapWhileOtherMembersAreDown` shows both the refusals and that assumption.
 

@@ -14,13 +14,14 @@ func NewBootstrapDeadline(now time.Time) time.Time {
 	return now.Add(bootstrapPeriod).UTC().Truncate(time.Second)
 }
 
-// CheckBootstrapDeadline returns an error unless the file has a bootstrap_before after now.
+// CheckBootstrapDeadline returns an error if bootstrap_before has passed. Only a file without a deployment_id may omit it: one that
+// has the ID and no deadline is from the init of an earlier release, so its cluster probably exists.
 func (c *Config) CheckBootstrapDeadline(now time.Time) error {
 	deadline := c.file.BootstrapBefore
-	if now.Before(deadline) {
+	if now.Before(deadline) || deadline.IsZero() && c.DeploymentID == 0 {
 		return nil
 	}
-	cause := "the file has no bootstrap_before"
+	cause := "the file has a deployment_id and no bootstrap_before"
 	if !deadline.IsZero() {
 		cause = fmt.Sprintf("bootstrap_before of %s has passed", deadline.Format(time.RFC3339))
 	}

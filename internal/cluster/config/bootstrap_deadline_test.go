@@ -24,6 +24,10 @@ func TestBootstrapDeadline(t *testing.T) {
 		return loaded, string(content)
 	}
 
+	handwritten, _ := writeAndLoad()
+	require.NoError(t, handwritten.CheckBootstrapDeadline(now))
+
+	file.DeploymentID = GenerateDeploymentID()
 	// An earlier release refuses a rewritten file that has the key.
 	withoutDeadline, content := writeAndLoad()
 	require.NotContains(t, content, "bootstrap_before")
