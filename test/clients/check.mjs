@@ -24,10 +24,11 @@ async function connectIORedis(isReader) {
     ? new Cluster(seeds, {
       ...(isReader
         ? { redisOptions: options, slotsRefreshInterval: 1000 }
-        : { redisOptions: { ...options, reconnectOnError: refreshAfterMoved }, maxRedirections: 0 }),
+        : { redisOptions: { ...options, reconnectOnError: refreshAfterMoved }, maxRedirections: 0, clusterNodeRetryStrategy: () => 100 }),
       retryDelayOnFailover: 0, dnsLookup: (name, callback) => callback(null, name), lazyConnect: true, scaleReads: isReader ? "all" : "master",
     })
     : new Redis({ ...seeds[0], ...options, lazyConnect: true });
+  if (isCluster && !isReader) client.on("node error", () => client.refreshSlotsCache());
   await client.on("error", ignoreError).connect();
   if (isCluster) assert.equal(client.nodes("master").length, new Set(client.slots.map(([name]) => name)).size);
   return {
