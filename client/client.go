@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/cluster/security"
@@ -31,7 +32,11 @@ var (
 // ServerError is the text of a node's error reply, starting with its code, such as NOPERM or OOM.
 type ServerError = protocol.Error
 
-const defaultUserName = "app"
+const (
+	defaultUserName = "app"
+	// maxWarmUpDuration is how long Connect waits for the connections to a silent node.
+	maxWarmUpDuration = 250 * time.Millisecond
+)
 
 // Options say which cluster to use. Set ConfigPath or Addresses.
 type Options struct {
@@ -94,7 +99,9 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 		c.router.Close()
 		return nil, err
 	}
-	c.reader.OpenConnections(c.identity)
+	ctx, cancel := context.WithTimeout(ctx, maxWarmUpDuration)
+	defer cancel()
+	c.reader.OpenConnections(ctx, c.identity)
 	c.writer = routing.NewWriter(c.router, routing.WriterOptions{})
 	return c, nil
 }

@@ -10,14 +10,15 @@ import (
 )
 
 const (
-	// spareLinkCount idle links take a burst of reads, or of hedges, without a handshake.
-	spareLinkCount = 4
+	// minReadLinkCount links take a burst of reads, or of hedges, without a handshake.
+	minReadLinkCount = 8
 	// maxReadLinkCount bounds the links of a pool. Beyond it, different reads share a link.
 	maxReadLinkCount = 512
 	// maxLinkDepth bounds the unanswered attempts of a link.
 	maxLinkDepth = 128
-	// minDialLimit concurrent handshakes are always allowed. A pool with more links may double in each round of them.
-	minDialLimit        = 8
+	// handshakeCPUTime is about what a TLS handshake costs each side. A pool runs one handshake at a time, and one more for each
+	// handshakeCPUTime of round trip. More would take the CPU from the reads, and so call for yet more links.
+	handshakeCPUTime    = time.Millisecond
 	redialDelay         = 100 * time.Millisecond
 	readLinkIdleTimeout = time.Minute
 	poolIdleTimeout     = 5 * time.Minute
@@ -94,11 +95,12 @@ func (p *readPool) dialIfNeeded(now instant) {
 	if p.reader.isClosed || now < p.redialAt && !isStranded {
 		return
 	}
-	dialLimit := min(max(minDialLimit, len(p.links)), maxReadLinkCount-len(p.links))
+	dialLimit := min(1+int(p.node.site.getRoundTrip()/handshakeCPUTime), maxReadLinkCount-len(p.links))
 	if p.node.isDown.Load() {
 		dialLimit = min(dialLimit, 1)
 	}
-	for p.dialCount < min(spareLinkCount+len(p.waitingAttempts)-len(p.idleLinks), dialLimit) {
+	missingCount := max(minReadLinkCount-len(p.links), 1+len(p.waitingAttempts)-len(p.idleLinks))
+	for p.dialCount < min(missingCount, dialLimit) {
 		p.dialCount++
 		p.reader.goroutines.Go(p.runLink)
 	}
@@ -175,7 +177,7 @@ func (r *Reader) maintainPools() {
 func (p *readPool) removeUnusedLinks(now instant) {
 	p.waitingAttempts = slices.DeleteFunc(p.waitingAttempts, func(a readAttempt) bool { return !a.isNeeded() })
 	for l := range p.links {
-		isSurplus := len(p.idleLinks) > spareLinkCount || now-p.lastUsedAt > poolIdleTimeout
+		isSurplus := len(p.idleLinks) > minReadLinkCount || now-p.lastUsedAt > poolIdleTimeout
 		if silence := now - l.progressAt; len(l.attempts) > 0 && silence > protocol.AnswerTimeout+silenceMargin || isSurplus && silence > readLinkIdleTimeout {
 			p.removeLink(l, fmt.Errorf("no reply for %v", silence.Round(time.Millisecond)), now)
 		}

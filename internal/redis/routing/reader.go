@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"context"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -54,12 +55,18 @@ func NewReader(router *Router) (*Reader, error) {
 	return r, nil
 }
 
-// OpenConnections starts to connect to each node of the home site, so that the first reads need not.
-func (r *Reader) OpenConnections(identity Identity) {
-	r.mutex.Lock()
-	defer r.releaseMutex()
-	for _, n := range r.router.getSites()[0].table.Load().nodes {
-		r.getPool(poolKey{identity, n}).dialIfNeeded(readClock())
+// OpenConnections connects to each node of the home site, so that the first reads do not compete with handshakes. It
+// continues in the background once ctx has ended.
+func (r *Reader) OpenConnections(ctx context.Context, identity Identity) {
+	for isDialing := true; isDialing && ctx.Err() == nil; time.Sleep(handshakeCPUTime) {
+		isDialing = false
+		r.mutex.Lock()
+		for _, n := range r.router.getSites()[0].table.Load().nodes {
+			p := r.getPool(poolKey{identity, n})
+			p.dialIfNeeded(readClock())
+			isDialing = isDialing || p.dialCount > 0
+		}
+		r.releaseMutex()
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/routing/routingtest"
+	"github.com/leasekv/leasekv/internal/redis/slotmap"
 )
 
 func startReader(t testing.TB, cluster *routingtest.Cluster) *Reader {
@@ -175,4 +176,17 @@ func TestClockBoundRevealsMachinePauseOnANewConnection(t *testing.T) {
 	require.Eventually(t, func() bool { return target.ConnectionCount.Load() > connectionCount+1 }, time.Minute, time.Millisecond)
 	closesConnection.Store(false)
 	require.Equal(t, readResult{replies: "+is behind: true\r\n"}, <-result)
+}
+
+func TestBurstOfReadsStartsOneHandshakeAtANearNode(t *testing.T) {
+	cluster := routingtest.StartCluster(t, replyWithNodeName, "a-0")
+	reader := startReader(t, cluster)
+	pauseNodes(t, cluster, "a-0")
+	reader.router.recordAnswer(slotmap.Routes{Site: "a"}, 100*time.Microsecond)
+	for index := range 100 {
+		startRead(reader, fmt.Sprint("GET ", index))
+	}
+	reader.mutex.Lock()
+	defer reader.mutex.Unlock()
+	require.Equal(t, 1, reader.getPool(poolKey{node: reader.router.selectNode(0, nil)}).dialCount)
 }
