@@ -37,6 +37,7 @@ type Machine struct {
 	// isRepeated is set if this process has run rule R6 in the range before.
 	isRepeated bool
 	fetch      fetch
+	minTerm    uint64 // See Round.MinTerm.
 
 	// The current round.
 	longestCandidacy time.Duration
@@ -176,8 +177,14 @@ func (m *Machine) EndExpiredRound(now clock.Instant, getInput func() Round) (blo
 	}
 	round := m.buildRound(getInput)
 	m.phase, m.answers = Idle, nil
+	if m.minTerm == 0 {
+		m.minTerm = round.chooseMinTerm()
+	}
 	return round.FindBlockage(), true
 }
+
+// GetMinTerm returns zero, or the term that the voter and those that answer it must reach before it can do without the missing ones.
+func (m *Machine) GetMinTerm() uint64 { return m.minTerm }
 
 // MarkDecided ends the rounds. A voter that is given the first log of an epoch needs none.
 func (m *Machine) MarkDecided() { m.phase, m.answers, m.fetch = Decided, nil, fetch{} }
@@ -187,6 +194,6 @@ func (m *Machine) MarkStoring() { m.phase = Storing }
 
 func (m *Machine) buildRound(getInput func() Round) Round {
 	round := getInput()
-	round.Answers, round.HasWaited = append(round.Answers, m.answers...), m.hasWaited
+	round.Answers, round.HasWaited, round.MinTerm = append(round.Answers, m.answers...), m.hasWaited, m.minTerm
 	return round
 }

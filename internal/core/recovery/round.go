@@ -75,6 +75,9 @@ type Round struct {
 	HasWitnessMajority func() bool
 	// HasWaited is set once every node that is reachable has had the time to answer.
 	HasWaited bool
+	// MinTerm, unless zero, exceeds every term in which the voter may have acknowledged an entry before its start. A missing leader
+	// may still count such an acknowledgement, so only voters that have durably left those terms count in a log quorum.
+	MinTerm uint64
 }
 
 // findHighest returns the answer with the highest log, which is the voter's own in a tie.
@@ -104,40 +107,46 @@ func (r *Round) mergeGenerations() (merged Generations) {
 	return merged
 }
 
+// getVoterSets returns the committed and the latest voter set of the highest log.
+func (r *Round) getVoterSets() [][]topology.NodeID {
+	highest := r.findHighest()
+	return [][]topology.NodeID{highest.CommittedVoters, highest.LatestVoters}
+}
+
+// hasMajority reports whether, in any or in every voter set, a majority has one of the states.
+func (r *Round) hasMajority(needsEverySet bool, states ...State) bool {
+	voterSets, setCount := r.getVoterSets(), 0
+	for _, voters := range voterSets {
+		if 2*r.countVoters(voters, states) > len(voters) {
+			setCount++
+		}
+	}
+	return setCount == len(voterSets) || setCount > 0 && !needsEverySet
+}
+
 // FindBlockage returns the zero Blockage if the voter may start Raft: with its own log if that is Intact, and otherwise
 // with the highest one.
 func (r *Round) FindBlockage() Blockage {
 	own, highest := r.Answers[0], r.findHighest()
-	voterSets := [][]topology.NodeID{highest.CommittedVoters, highest.LatestVoters}
-	// hasMajority reports whether, in any or in every voter set, a majority has one of the states.
-	hasMajority := func(needsEverySet bool, states ...State) bool {
-		var setCount int
-		for _, voters := range voterSets {
-			if 2*r.countVoters(voters, states) > len(voters) {
-				setCount++
-			}
-		}
-		return setCount == len(voterSets) || setCount > 0 && !needsEverySet
-	}
-	if hasMajority(true, Running) && (own.State == Intact || r.hasLeader()) {
+	if r.hasMajority(true, Running) && (own.State == Intact || r.hasLeader()) {
 		return Blockage{}
 	}
 	// A write was acknowledged by a majority, so some log has it unless a majority cannot be relied on.
-	isProven := !hasMajority(false, Lost, Unproven, Stopped)
-	required := slices.Concat(voterSets...)
+	isProven := !r.hasMajority(false, Lost, Unproven, Stopped)
+	required := slices.Concat(r.getVoterSets()...)
 	if !isProven {
 		required = append(required, r.ConfiguredVoters...) // The logs may all precede a change of the voter set.
 	}
 	missingVoter := r.findMissingVoter(required)
 	// An Intact voter waits for the others for a while, and after that needs the witnesses in their place: its disk may
 	// have been restored with its proof, or superseded in a recovery that only the missing voters know of.
-	if missingVoter != 0 && (own.State != Intact || !isProven || !r.HasWaited) {
+	if missingVoter != 0 && (own.State != Intact || !isProven || !r.HasWaited) && !r.hasLogQuorum() {
 		return Blockage{VoterMissing, missingVoter}
 	}
 	switch witness := r.findWitnessAhead(r.findElectableLogEnd()); {
 	case r.NewerNode != 0 && !isProven:
 		return Blockage{ConfigurationOld, r.NewerNode}
-	case highest.Last.Index == 0 || hasMajority(false, Lost):
+	case highest.Last.Index == 0 || r.hasMajority(false, Lost):
 		return Blockage{Cause: DisksLost}
 	case witness != 0:
 		return Blockage{HolderAhead, witness}

@@ -40,6 +40,8 @@ func removeWitnesses(r *Round) { r.HasWitnessMajority = func() bool { return fal
 
 func TestFindBlockage(t *testing.T) {
 	electLeader := func(r *Round) { r.Answers[1].IsLeader = true }
+	fourLogs := []State{Unproven, Unproven, Intact, Running, silent}
+	setMinTerm := func(term uint64) func(*Round) { return func(r *Round) { r.MinTerm = term } }
 	for name, test := range map[string]struct {
 		states   []State
 		adjust   func(*Round)
@@ -54,12 +56,20 @@ func TestFindBlockage(t *testing.T) {
 		"newer voter set": {[]State{Unproven, Running, Running}, func(r *Round) {
 			r.Answers[1].IsLeader, r.Answers[1].Last, r.Answers[1].LatestVoters = true, laterPosition, []topology.NodeID{1, 2, 3, 4}
 		}, Blockage{VoterMissing, 4}},
-		"all rebooted":                   {[]State{Unproven, Unproven, Lost}, nil, Blockage{}},
-		"all rebooted without witnesses": {[]State{Unproven, Unproven, Intact}, removeWitnesses, Blockage{Cause: WitnessesMissing}},
-		"one rebooted without witnesses": {[]State{Unproven, Intact, Running}, removeWitnesses, Blockage{}},
-		"majority lost":                  {[]State{Lost, Lost, Running}, nil, Blockage{Cause: DisksLost}},
-		"stopped voter":                  {[]State{Unproven, Unproven, Stopped}, nil, Blockage{VoterMissing, 3}},
-		"holder ahead":                   {[]State{Unproven, Unproven, Unproven}, func(r *Round) { r.Witnesses = listWitnesses(Witness{7, laterPosition}) }, Blockage{HolderAhead, 7}},
+		"four logs":                           {fourLogs, setMinTerm(5), Blockage{}},
+		"four logs before a term is chosen":   {fourLogs, nil, Blockage{VoterMissing, 5}},
+		"four logs in an earlier term":        {fourLogs, setMinTerm(6), Blockage{VoterMissing, 5}},
+		"four logs without reports":           {fourLogs, func(r *Round) { r.MinTerm = 5; removeWitnesses(r) }, Blockage{VoterMissing, 5}},
+		"four logs and a newer configuration": {fourLogs, func(r *Round) { r.MinTerm, r.Answers[2].ConfigurationRank = 5, 2 }, Blockage{VoterMissing, 5}},
+		"four logs of other voters":           {fourLogs, func(r *Round) { r.MinTerm, r.ConfiguredVoters = 5, []topology.NodeID{1, 2, 3, 5, 6} }, Blockage{VoterMissing, 5}},
+		"four logs behind a holder":           {fourLogs, func(r *Round) { r.MinTerm, r.Witnesses = 5, listWitnesses(Witness{7, laterPosition}) }, Blockage{HolderAhead, 7}},
+		"three logs and a lost one":           {[]State{Unproven, Lost, Intact, Running, silent}, setMinTerm(5), Blockage{VoterMissing, 5}},
+		"all rebooted":                        {[]State{Unproven, Unproven, Lost}, nil, Blockage{}},
+		"all rebooted without witnesses":      {[]State{Unproven, Unproven, Intact}, removeWitnesses, Blockage{Cause: WitnessesMissing}},
+		"one rebooted without witnesses":      {[]State{Unproven, Intact, Running}, removeWitnesses, Blockage{}},
+		"majority lost":                       {[]State{Lost, Lost, Running}, nil, Blockage{Cause: DisksLost}},
+		"stopped voter":                       {[]State{Unproven, Unproven, Stopped}, nil, Blockage{VoterMissing, 3}},
+		"holder ahead":                        {[]State{Unproven, Unproven, Unproven}, func(r *Round) { r.Witnesses = listWitnesses(Witness{7, laterPosition}) }, Blockage{HolderAhead, 7}},
 		"holder ahead in an older term": {[]State{Unproven}, func(r *Round) {
 			r.Witnesses = listWitnesses(Witness{7, storage.Position{Term: 4, Index: 11}})
 		}, Blockage{HolderAhead, 7}},

@@ -71,6 +71,7 @@ func (v *voter) startRaft() {
 	r.setBlockage(recovery.Blockage{})
 	r.startWitnessLease()
 	v.coverSubscribers()
+	v.observeTerm(r.minTerm)
 	v.markDirty()
 	r.requestReconciliation()
 }

@@ -230,6 +230,7 @@ func (v *voter) endExpiredRound() {
 		return
 	}
 	r.setBlockage(blockage)
+	r.raiseMinTerm(v.recovery.GetMinTerm()) // The proposal of the next round saves it.
 	// After an ordinary restart, the answers of the first rounds can be late behind appends.
 	if e, state := r.engine, v.recovery; state.warningDueAt == 0 {
 		state.warningDueAt = e.clock.now.Add(2 * e.timing.Period)

@@ -26,7 +26,7 @@ func (r *replica) describeLog(nonce uint64) *message.RecoveryAnswer {
 		Generations: r.generations, ConfigurationRank: e.cluster.GetID().Rank, LongestCandidacy: e.getLongestCandidacy(),
 	}}
 	// A copy may be of any age. Copies are a majority only if no node can have a later write.
-	if answer.State == recovery.Unproven && e.options.IsLogCopied {
+	if r.isLogCopied() {
 		if !r.hasEveryWitness() {
 			answer.State = recovery.Lost
 		}
@@ -38,7 +38,7 @@ func (r *replica) describeLog(nonce uint64) *message.RecoveryAnswer {
 	case r.isFenced():
 		answer.State = recovery.Stopped
 	case v != nil && v.epoch == r.Epoch && v.log.Base.Index != 0:
-		answer.Term, answer.CommitIndex, answer.Last, answer.IsLeader = v.getTerm(), v.log.HardState.Commit, v.log.GetLast(), v.leader != nil
+		answer.Term, answer.CommitIndex, answer.Last, answer.IsLeader = v.getRecoveryTerm(), v.log.HardState.Commit, v.log.GetLast(), v.leader != nil
 		answer.CommittedVoters, answer.LatestVoters = v.log.GetVoters(answer.CommitIndex), v.log.LatestVoters
 		answer.Witnessed = storage.GetLaterPosition(answer.Witnessed, v.getCommittedPosition())
 	case r.IsLoaded && r.removedAt.IsBefore(r.Log.GetLast()):
@@ -64,10 +64,10 @@ func (r *replica) receiveRecoveryQuery(from *peer, query message.RecoveryQuery) 
 	// A later proposal of this node may not be durable when it answers, and after a crash would prove its own log old.
 	priorGeneration, ownGeneration := r.generations[from.id], r.generations[e.self.id]
 	r.mergeGenerations(recovery.Generations{from.id: query.Generation})
-	r.saveVoterMetadata(func() {
-		if r.isVoting() {
-			r.voter.processReady()
-		}
+	if holder := r.findSubscriber(from.id); holder != nil {
+		r.raiseMinTerm(holder.report.Term)
+	}
+	r.saveRecoveryTerm(func() {
 		answer := r.describeLog(query.Nonce)
 		answer.Generations = answer.Generations.Merge(nil)
 		answer.Generations[e.self.id] = ownGeneration

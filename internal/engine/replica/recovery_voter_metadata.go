@@ -27,6 +27,8 @@ type voterMetadata struct {
 	// removedAt is the committed position at which this node last ended its voter role, and successors the voter set there.
 	removedAt  storage.Position
 	successors []topology.NodeID
+	// minTerm is the lowest term with which this node may start Raft.
+	minTerm uint64
 }
 
 func (m *voterMetadata) encodeVoterMetadata() []byte {
@@ -36,7 +38,7 @@ func (m *voterMetadata) encodeVoterMetadata() []byte {
 	for _, voters := range m.fenceVoterSets {
 		buffer = field.AppendVoters(buffer, voters)
 	}
-	return buffer
+	return wire.AppendUvarints(buffer, m.minTerm)
 }
 
 func decodeVoterMetadata(data []byte) (voterMetadata, error) {
@@ -57,6 +59,9 @@ func decodeVoterMetadata(data []byte) (voterMetadata, error) {
 		for range reader.ReadCount() {
 			decoded.fenceVoterSets = append(decoded.fenceVoterSets, field.ReadVoters(&reader))
 		}
+	}
+	if reader.HasMore() { // The metadata of wire version 8 ends here.
+		decoded.minTerm = reader.ReadUvarint()
 	}
 	return decoded, reader.GetError()
 }

@@ -29,7 +29,7 @@ func (r *replica) writeSubscription(l *link) {
 	position := r.getWitnessedPosition()
 	term := max(position.Term, r.Acknowledged.Term, r.leaderTerm, r.MinLeasePosition.Term)
 	if v := r.voter; v != nil && !v.isStopped() && r.getLogState() < recovery.Intact {
-		term = max(term, v.getTerm()) // Rule R6 needs a leader in this term or a later one, and no voter may have heard of it.
+		term = max(term, v.getRecoveryTerm()) // Rule R6 needs a leader in this term or a later one, and no voter may have heard of it.
 	}
 	flags := l.flags
 	if r.isFenced() {

@@ -23,9 +23,10 @@ func TestRecoveryOfARebootedMajorityWithoutSomeNodes(t *testing.T) {
 	for name, test := range map[string]struct {
 		missingNodes []string
 		cause        string
+		flags        []string
 	}{
-		"one voter":           {[]string{"singapore-0"}, "voter singapore-0 does not answer"},
-		"two non-voter sites": {[]string{"tokyo-0", "johannesburg-0"}, "at most half of the non-voter sites answer"},
+		"two voters":          {world8Voters[:2], "does not answer, and too few other voters", []string{"--assume-no-restore"}},
+		"two non-voter sites": {[]string{"tokyo-0", "johannesburg-0"}, "at most half of the non-voter sites answer", nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startParallelCluster(t, 1)
@@ -37,13 +38,24 @@ func TestRecoveryOfARebootedMajorityWithoutSomeNodes(t *testing.T) {
 				}
 			}
 			c.requireBlocked(test.cause)
-			require.Contains(t, c.runTool("recover", "--if-lossless"), "8 ranges lose no acknowledged write")
+			require.Contains(t, c.runTool(append([]string{"recover", "--if-lossless"}, test.flags...)...), "8 ranges lose no acknowledged write")
 			c.requireRecovered("stolen")
 			c.writeCards("sydney-0", "replaced")
 			c.applyToNodes(c.StartNode, test.missingNodes...)
 			c.requireRecovered("replaced")
 		})
 	}
+}
+
+func TestFourRebootedVotersNeedNoOperator(t *testing.T) {
+	c := startParallelCluster(t, 1)
+	c.writeCards("sydney-0", "stolen")
+	c.applyToNodes(c.powerOffNode, world8Voters...)
+	c.applyToNodes(c.StartNode, slices.DeleteFunc(slices.Clone(world8Voters), func(name string) bool { return name == "singapore-0" })...)
+	c.requireRecovered("stolen")
+	c.writeCards("sydney-0", "replaced")
+	c.applyToNodes(c.StartNode, "singapore-0")
+	c.requireRecovered("replaced")
 }
 
 func TestRecoveryAfterAllVotersLoseTheirDisks(t *testing.T) {

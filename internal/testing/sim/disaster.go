@@ -9,6 +9,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/disaster"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/lineage"
+	"github.com/leasekv/leasekv/internal/core/recovery"
 	"github.com/leasekv/leasekv/internal/network/transport"
 )
 
@@ -160,8 +161,13 @@ func (s *simulation) abandonEpoch(backups []disk) {
 	}
 	isVoterAbsent := int(absent.id) <= s.voterSiteCount
 	isRolledBack := !isVoterAbsent || s.drawChance(0.5)
+	// Unless one restore is declared, the other voters can be a log quorum, and then continue the old epoch without a recovery.
+	var declared *node
+	if recovery.GetLogQuorum(s.voterSiteCount) < s.voterSiteCount {
+		declared = s.nodes[int(absent.id)%s.voterSiteCount]
+	}
 	for index, n := range s.nodes {
-		if backups[index].isRolledBack = isRolledBack; n != absent {
+		if backups[index].isRolledBack = isRolledBack || n == declared; n != absent {
 			s.loseDisk(n, backups[index])
 		}
 	}

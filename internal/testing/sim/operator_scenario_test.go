@@ -60,7 +60,8 @@ var operatorScenarios = []scenario{
 		s.requireWriteWithin(6, 3*s.leasePeriod)
 	}},
 	{"absent-voter-is-removed", 5, 1, nil, func(s *simulation) {
-		s.recoverWithout(5)
+		s.recoverWithout(4, 5)
+		s.startNodes(4)
 		s.retireNode(5)
 		// Each step of a membership command waits until no range is moving.
 		s.waitUntilServing()
@@ -265,6 +266,7 @@ func moveAcceptorToOtherSide(s *simulation, replacement disk) {
 // partitionSource isolates node 1 just before it begins an epoch. A second run must resume the range without it.
 func partitionSource(s *simulation, unreachable ...topology.NodeID) {
 	s.crashNodes(5)
+	s.isolateNode(6) // With its report, four logs would need no operator.
 	s.rebootNodes(1, 2, 3, 4)
 	first := s.newOperator()
 	first.beforeResumption = func() { s.isolateNode(1) }

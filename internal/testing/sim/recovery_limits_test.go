@@ -173,12 +173,17 @@ func TestAbandonedEpochWithoutAncestryStopsNoRange(t *testing.T) {
 	}))
 }
 
-func TestOutagesEndWithoutAnOperator(t *testing.T) {
-	assert.Nil(knownissue.ExpectFailure(t, "rebooted-majority-needs-every-voter"), findViolation(t, "availability", useSites(3, 1), func(s *simulation) {
+// The nodes that answer have the same state as in recoverAfterDiskSnapshot.
+func TestTwoRebootedVotersOfThreeWaitForTheThird(t *testing.T) {
+	requireNoViolation(t, useSites(3, 1), func(s *simulation) {
 		s.crashNodes(3)
 		s.rebootNodes(1, 2)
-		s.requireWriteWithin(1, 5*s.leasePeriod)
-	}))
+		s.runFor(5 * s.leasePeriod)
+		s.requireBlockage(1, "node-3 does not answer")
+	})
+}
+
+func TestOutagesEndWithoutAnOperator(t *testing.T) {
 	assert.Nil(knownissue.ExpectFailure(t, "restored-short-lease-period"), findViolation(t, "availability", useSites(3, 0), func(s *simulation) {
 		s.restoreDisks(backUpShortLeasePeriod(s))
 		s.requireWriteWithin(1, 5*s.leasePeriod)

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/network/transport"
+)
+
+// logQuorumScenarios reboot voters while one of five is absent (rule R6).
+var logQuorumScenarios = []scenario{
+	{"four-rebooted-voters-resume", 5, 1, nil, func(s *simulation) { s.resumeWithoutVoter(5, 1, 2, 3, 4) }},
+	{"two-rebooted-voters-resume", 5, 1, nil, func(s *simulation) { s.resumeWithoutVoter(5, 3, 4) }},
+	{"three-rebooted-voters-resume-without-leader", 5, 0, nil, func(s *simulation) { s.resumeWithoutVoter(1, 2, 3, 4) }},
+	{"four-logs-outvote-one-disk-snapshot", 5, 0, nil, func(s *simulation) {
+		backups := s.writeToFirstThreeVoters()
+		s.rebootNodes(3)
+		s.restoreDisk(2, backups[2])
+		s.requireWriteWithin(4, 4*s.leasePeriod)
+	}},
+	{"three-logs-resume-nothing", 5, 0, nil, func(s *simulation) {
+		backups := s.writeToFirstThreeVoters()
+		s.crashNodes(3)
+		s.restoreDisk(2, backups[2])
+		s.requireLastingBlockage()
+	}},
+	{"lost-log-is-no-fourth", 5, 0, nil, func(s *simulation) { s.restoreTwoVoters(func(d *disk) { d.isRolledBack = true }) }},
+	{"copied-log-is-no-fourth", 5, 0, nil, func(s *simulation) { s.restoreTwoVoters(func(d *disk) { d.isCopy = true }) }},
+	{"four-logs-need-the-non-voter-sites", 5, 1, nil, func(s *simulation) {
+		s.crashNodes(5, 6)
+		s.rebootNodes(1, 2, 3, 4)
+		s.requireLastingBlockage()
+	}},
+	{"later-epoch-returns-to-four-disk-snapshots", 5, 1, nil, func(s *simulation) {
+		snapshots := s.backUpDisks(1, 2, 3, 4, 6)
+		s.recoverWithout(1, 2)
+		s.repeatWrites(5, time.Second)
+		s.crashNodes(5)
+		s.suspendChecks()
+		s.restoreDisks(snapshots)
+		s.restartChecks()
+		s.requireWriteWithin(1, 4*s.leasePeriod)
+		s.repeatWrites(1, time.Second)
+		// After a power loss, only the Raft logs have those writes, and each store has a prefix of the epoch of node 5.
+		for _, id := range (nodeIDs{1, 2, 3, 4, 6}) {
+			s.restoreDisk(id, s.getNode(id).disk.cloneDisk())
+		}
+		s.startNodes(5)
+		s.runFor(5 * s.leasePeriod)
+		s.checksEveryRecovery = true
+		s.newOperator().requireRefusal(disaster.ErrConflict)
+		o := s.newOperator()
+		o.keptNodes = nodeIDs{1}
+		o.requireResumption()
+	}},
+	{"missing-leader-has-forgotten-acknowledgement", 5, 0, nil, func(s *simulation) {
+		// Only node 2 acknowledges the write, and then forgets it. With node 3, node 1 would have a majority for it.
+		backup := s.backUpDisk(2)
+		s.crashNodes(3, 4, 5)
+		s.startWrite(1, 0)
+		s.runFor(s.leasePeriod / 20)
+		leaderTerm := s.getStoredTerm(1)
+		s.isolateNode(1)
+		s.dropMessages(nodeIDs{3, 4, 5}, nodeIDs{3, 4, 5}, transport.RaftChannel) // No election raises their terms.
+		s.startNodes(3, 4, 5)
+		s.restoreDisk(2, backup)
+		s.runUntil(func() bool { return s.hasDecidedRecovery(2) })
+		s.crashNodes(2, 3, 4, 5)
+		s.healLinks()
+		lastIndex := len(s.getStoredLog(3).Entries)
+		s.startNodes(3, 4)
+		s.runUntil(func() bool { return len(s.getStoredLog(3).Entries) > lastIndex })
+		if s.getStoredTerm(3) <= leaderTerm {
+			s.failf("stale-term", "node 3 accepts entries in term %d, in which node 2 has forgotten an acknowledgement", leaderTerm)
+		}
+	}},
+}
+
+func (s *simulation) resumeWithoutVoter(absent topology.NodeID, rebooted ...topology.NodeID) {
+	s.crashNodes(absent)
+	s.rebootNodes(rebooted...)
+	s.requireWriteWithin(4, 3*s.leasePeriod)
+}
+
+// writeToFirstThreeVoters commits writes without the voters 4 and 5, and crashes voter 1. It returns earlier disks of the voters 2 and 3.
+func (s *simulation) writeToFirstThreeVoters() map[topology.NodeID]disk {
+	backups := s.backUpDisks(2, 3)
+	s.crashNodes(4, 5)
+	s.repeatWrites(1, 3*time.Second)
+	s.crashNodes(1, 2, 3)
+	s.runFor(s.leasePeriod / 10)
+	s.startNodes(4, 5)
+	return backups
+}
+
+// restoreTwoVoters restores voter 2 undetectably, and voter 3 with the evidence that addEvidence adds.
+func (s *simulation) restoreTwoVoters(addEvidence func(*disk)) {
+	backups := s.writeToFirstThreeVoters()
+	detected := backups[3]
+	addEvidence(&detected)
+	s.rebootNodes(4, 5)
+	s.restoreDisk(2, backups[2])
+	s.restoreDisk(3, detected)
+	s.requireLastingBlockage()
+}
+
+func (s *simulation) requireLastingBlockage() {
+	s.runFor(5 * s.leasePeriod)
+	s.requireNoAnswer(4)
+}
