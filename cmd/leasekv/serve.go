@@ -22,6 +22,7 @@ type serveCommand struct {
 	Name             string     `name:"node" required:"" placeholder:"NAME" help:"Name of this node in the configuration."`
 	DataDirectory    string     `name:"data-dir" required:"" placeholder:"DIR" help:"Directory of this node's data."`
 	RuntimeDirectory string     `name:"runtime-dir" placeholder:"DIR" help:"Directory of the restart counter. It must never be restored from a backup (default: under /run, $$XDG_RUNTIME_DIR or /dev/shm)."`
+	IsRestored       bool       `name:"restored" help:"The data directory comes from a backup or a snapshot, so its log may lack acknowledged writes. Pass this at the first start only."`
 	IsInsecure       bool       `name:"insecure" help:"Allow addresses other than loopback in a cluster without TLS and users."`
 	TopologyPath     string     `name:"emulate-wan" placeholder:"FILE" help:"For testing: emulate the delays of this topology, and enable the fault controls."`
 	LogFormat        string     `enum:"text,json" default:"text" env:"LEASEKV_LOG_FORMAT" help:"Format of the log on standard error: text or json."`
@@ -77,7 +78,7 @@ func (c *serveCommand) runNode(ctx context.Context, logWriter *logqueue.Writer) 
 
 func (c *serveCommand) buildOptions() (options node.Options, err error) {
 	options = node.Options{
-		Name: c.Name, DataDirectory: c.DataDirectory, RuntimeDirectory: c.RuntimeDirectory,
+		Name: c.Name, DataDirectory: c.DataDirectory, RuntimeDirectory: c.RuntimeDirectory, IsRestored: c.IsRestored,
 		Version: getVersion(), Build: describeBuild(), ClockOffset: c.ClockOffset,
 	}
 	if c.DataDirectory == "" {

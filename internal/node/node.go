@@ -43,6 +43,8 @@ type Options struct {
 	RuntimeDirectory string
 	Version          string
 	Build            string
+	// IsRestored makes the Raft log count as lost until other voters have replaced it (rule R6).
+	IsRestored bool
 	// GetDroppedLogLineCount returns the number of lines that the log's reader has not taken.
 	GetDroppedLogLineCount func() uint64
 	// Emulation, if not nil, adds the delays of a wide-area network and the fault controls.
@@ -256,7 +258,7 @@ func (s *server) getFileSystem() disk.FileSystem {
 
 // openLog leaves the log's activation to the caller.
 func (s *server) openLog() (_ func() error, err error) {
-	options := wal.Options{FileSystem: s.capacity.wrapFileSystem(s.getFileSystem()), Ownership: s.directory.GetOwnership()}
+	options := wal.Options{FileSystem: s.capacity.wrapFileSystem(s.getFileSystem()), Ownership: s.directory.GetOwnership(), IsRestored: s.options.IsRestored}
 	s.log, err = wal.Load(s.directory.GetPath(datadir.LogName), s.options.RuntimeDirectory, options)
 	if err != nil {
 		return nil, err

@@ -28,7 +28,7 @@ const (
 	CounterMissing
 	// Empty means that the directory held no log.
 	Empty
-	// RolledBack means that the counter is ahead of the disk, or belongs to another store.
+	// RolledBack means that the counter is ahead of the disk, or belongs to another store, or that Options.IsRestored was set.
 	RolledBack
 )
 
@@ -109,6 +109,8 @@ func (l *Log) checkCounter() error {
 	switch {
 	case len(l.segments) == 0:
 		verdict, flags = Empty, os.O_CREATE|os.O_TRUNC // The counter may have another owner.
+	case l.isRestored:
+		verdict = RolledBack
 	case stored.version == 0:
 		verdict = CounterMissing
 	case stored.storeID == l.storeID && stored.batchNumber > l.batchNumber: // A counter of any boot is a lower bound.

@@ -29,6 +29,8 @@ type Options struct {
 	// FileSystem is disk.OS if nil.
 	FileSystem disk.FileSystem
 	Ownership  storage.Ownership
+	// IsRestored is the operator's statement that the directory may lack acknowledged batches. The verdict is then RolledBack.
+	IsRestored bool
 
 	bootID uint64 // Unless zero, it replaces the kernel's in tests.
 }
@@ -51,6 +53,7 @@ type Log struct {
 	counterPath  string
 	bootID       uint64
 	ownership    storage.Ownership
+	isRestored   bool
 
 	storeID          uint64
 	batchNumber      uint64 // Of the last frame.
@@ -112,7 +115,7 @@ func newLog(directory, runtimeDirectory string, options Options) *Log {
 	return &Log{
 		fileSystem: cmp.Or[disk.FileSystem](options.FileSystem, disk.OS{}), directory: directory,
 		segmentBytes: cmp.Or(options.SegmentBytes, DefaultSegmentBytes), counterPath: filepath.Join(runtimeDirectory, counterFileName),
-		bootID: cmp.Or(options.bootID, getBootID()), ownership: options.Ownership, ranges: logstate.Ranges[entryLocation]{},
+		bootID: cmp.Or(options.bootID, getBootID()), ownership: options.Ownership, isRestored: options.IsRestored, ranges: logstate.Ranges[entryLocation]{},
 	}
 }
 
