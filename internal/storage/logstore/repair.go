@@ -95,7 +95,7 @@ func (s *Store) ReadRecords(id RecordID) (records [][]byte) {
 			records = append(records, encoded)
 		}
 	}
-	if len(records) == 0 && id.IsTombstone && term >= id.Term {
+	if len(records) == 0 && id.IsTombstone {
 		return s.encodeTombstoneFloor(id)
 	}
 	return records

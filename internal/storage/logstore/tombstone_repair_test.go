@@ -120,9 +120,6 @@ func TestDamagedRecordIsNotPurgedWithoutProof(t *testing.T) {
 		"lower floor": func(damaged, _ *harness) {
 			damaged.store.options.FetchRecords = func(RecordID) [][]byte { return [][]byte{(&updateHeader{tombstoneFloor: 1}).appendTo(nil)} }
 		},
-		"earlier term": func(damaged, _ *harness) {
-			require.NoError(t, damaged.store.Apply([]storage.Update{{Applied: storage.Position{Term: 2, Index: 7}}}))
-		},
 		"value": func(damaged, purged *harness) {
 			damaged.damageRecord(3)
 			purged.damageRecord(3)
@@ -142,4 +139,48 @@ func TestPurgeOfDamagedTombstoneEndsAtAppliedIndex(t *testing.T) {
 	require.NoError(t, purged.store.Apply([]storage.Update{{TombstoneFloor: 20, Applied: storage.Position{Term: 2, Index: 20}}}))
 	finishBackgroundWork(t, damaged.store)
 	require.EqualValues(t, 6, damaged.store.getRange(0).tombstoneFloor.Load())
+}
+
+func requireDeletedKeys(t *testing.T, store *Store, expectedVersions ...uint64) {
+	for keyIndex, version := range expectedVersions {
+		read, _, err := store.Get(0, getKey(keyIndex), nil)
+		require.NoError(t, err)
+		require.Equal(t, storage.Record{Version: version}, read, "key %d", keyIndex)
+	}
+}
+
+// The other voters reach the term of an epoch only by a snapshot from its source.
+func TestSourceOfEpochPurgesDamagedTombstone(t *testing.T) {
+	damaged, _ := newHarnessWithDamagedTombstone(t)
+	require.NoError(t, damaged.store.Apply([]storage.Update{{Applied: storage.Position{Term: 1 << 50, Index: 1 << 24}}}))
+	_, _, err := readContent(damaged.store)
+	require.ErrorIs(t, err, storage.ErrCursorOutdated)
+	_, _, err = readContent(damaged.store)
+	require.NoError(t, errors.Join(err, damaged.store.writeCheckpointIfDue()))
+	damaged.Restart()
+	requireDeletedKeys(t, damaged.store, 3, 3, 4)
+}
+
+func TestPurgeOfDamagedTombstoneDuringDeltaRestoresNoKey(t *testing.T) {
+	for _, isStaged := range []bool{false, true} {
+		damaged, source := newHarnessWithDamagedTombstone(t)
+		delta := []storage.Update{
+			{IsStaged: isStaged, Writes: buildWrites(3, 1, storage.Record{Version: 8}), Metadata: []byte("incomplete")},
+			{IsStaged: isStaged, Writes: buildWrites(4, 1, storage.Record{Version: 7}), Applied: storage.Position{Term: 1, Index: 9}, Metadata: []byte("new")},
+		}
+		require.NoError(t, errors.Join(source.store.Apply(delta), damaged.store.Apply(delta[:1])))
+		source.PurgeTombstones()
+		if !isStaged {
+			damaged.damageRecord(3) // Its purge raises the floor above the tombstone of the next chunk.
+		}
+		_, _, err := readContent(damaged.store)
+		require.ErrorIs(t, err, storage.ErrCursorOutdated)
+		for errors.Is(err, storage.ErrCursorOutdated) {
+			_, _, err = readContent(damaged.store)
+		}
+		require.NoError(t, errors.Join(err, damaged.store.Apply(delta[1:]), damaged.store.writeCheckpointIfDue()))
+		damaged.Restart()
+		floor := map[bool]uint64{false: 8, true: 6}[isStaged]
+		requireDeletedKeys(t, damaged.store, floor, floor, floor, 8, 7)
+	}
 }
