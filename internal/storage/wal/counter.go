@@ -2,7 +2,9 @@ package wal
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/wal/restorecheck"
 )
 
 // Verdict states whether the disk provably holds everything that the log acknowledged (rule R6).
@@ -63,12 +66,11 @@ var getBootID = sync.OnceValue(func() uint64 {
 })
 
 func (l *Log) readCounter() (counter, error) {
-	data, isCopy, err := l.readStamped(l.counterPath, counterBytes)
-	stored := decodeCounter(data)
-	if isCopy || l.hasCopiedStampFile(filepath.Dir(l.counterPath)) {
-		stored.bootID = 0 // It may have been restored with the log, so it is only a lower bound.
+	data, err := disk.ReadPrefix(l.fileSystem, l.counterPath, counterBytes)
+	if errors.Is(err, fs.ErrNotExist) {
+		return counter{}, nil
 	}
-	return stored, err
+	return decodeCounter(data), err
 }
 
 func decodeCounter(data []byte) counter {
@@ -89,6 +91,18 @@ func decodeCounter(data []byte) counter {
 // any range is recovering or the log has no range, and only a higher one replaces it.
 func (l *Log) GetVerdict() Verdict { return l.openVerdict }
 
+// IsCopy reports whether the directory was copied or restored since the recovering ranges were last written, and no counter showed it to be current.
+func (l *Log) IsCopy() bool { return l.isCopy }
+
+func (l *Log) getOrigin() restorecheck.Origin {
+	origin := restorecheck.Origin{IsCopy: l.isCopy}
+	if len(l.segments) > 0 {
+		number := l.segments[len(l.segments)-1].number
+		origin.NewestSegment = restorecheck.Segment{Number: number, Path: l.getSegmentPath(number)}
+	}
+	return origin
+}
+
 func generateID() uint64 { return max(rand.Uint64(), 1) }
 
 // checkCounter opens the counter and compares it with the replayed log. Unless that proves the disk intact, it takes
@@ -101,9 +115,14 @@ func (l *Log) checkCounter() error {
 	if err := disk.CreateDirectory(l.fileSystem, filepath.Dir(l.counterPath), disk.PrivateDirectoryMode); err != nil {
 		return err
 	}
-	// Without a reboot, no unsynced file is lost.
-	if len(l.segments) > 0 && (stored.bootID == l.bootID && l.hasLostStampFiles() || l.hasTruncatedCounter()) {
-		stored.bootID, l.isCopy = 0, true
+	evidence, err := l.restoreChecker.ClassifyDirectory(restorecheck.LogState{
+		NewestSegment: l.getOrigin().NewestSegment, MayBeCopy: l.isCopy, HasCurrentBootID: stored.bootID == l.bootID,
+	})
+	if err != nil {
+		return err
+	}
+	if evidence.IsCounterCopied {
+		stored.bootID = 0
 	}
 	verdict, flags := Intact, os.O_CREATE
 	switch {
@@ -120,15 +139,12 @@ func (l *Log) checkCounter() error {
 	case stored.storeID != l.storeID:
 		verdict = RolledBack
 	}
-	l.counterFile, err = l.fileSystem.OpenFile(l.counterPath, flags)
-	if err != nil {
+	if l.counterFile, err = l.restoreChecker.OpenCounter(flags); err != nil {
 		return err
 	}
-	l.counterFileID = readFileID(l.counterPath)
 	l.expireVerdict()
-	if isNewCopy, err := l.checkOrigin(verdict == Intact); err != nil {
-		return err
-	} else if isNewCopy {
+	l.isCopy = evidence.WasCopy && l.verdict != Intact || evidence.MayBeCopy && verdict != Intact
+	if evidence.IsNewCopy {
 		verdict = max(verdict, CounterMissing) // The generation of a recovery supersedes the original directory.
 	}
 	l.verdict = max(l.verdict, verdict)
@@ -169,7 +185,7 @@ func (l *Log) writeCounter() error {
 	for _, field := range [...]uint64{l.storeID, l.batchNumber, l.bootID} {
 		data = binary.LittleEndian.AppendUint64(data, field)
 	}
-	if err := writeStamped(l.counterFile, l.counterFileID, appendChecksum(l.ownership.Owner.AppendTo(data))); err != nil {
+	if err := l.restoreChecker.WriteCounter(l.counterFile, appendChecksum(l.ownership.Owner.AppendTo(data))); err != nil {
 		return fmt.Errorf("write the intact-disk counter: %w", err)
 	}
 	return nil

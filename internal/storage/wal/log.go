@@ -16,6 +16,7 @@ import (
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
 	"github.com/leasekv/leasekv/internal/storage/logstate"
+	"github.com/leasekv/leasekv/internal/storage/wal/restorecheck"
 )
 
 // DefaultSegmentBytes is the default of Options.SegmentBytes.
@@ -63,7 +64,6 @@ type Log struct {
 	active           activeSegment
 	obsoleteSegments []segment // Ascending. Their files still exist.
 	hasSpare         bool
-	counterFileID    uint64
 	counterFile      disk.File
 	syncMarkFile     disk.File
 	// staleNumbers are the segments that Load has found obsolete.
@@ -71,12 +71,10 @@ type Log struct {
 	buffer       []byte
 	failure      error
 
-	stampRequests    chan struct{}
-	stopStampRenewal func()
-
-	isCopy       bool
-	openVerdict  Verdict
-	openedRanges map[topology.RangeID]*storage.RangeLog // Nil once LoadRanges has returned it.
+	restoreChecker restorecheck.Checker
+	isCopy         bool
+	openVerdict    Verdict
+	openedRanges   map[topology.RangeID]*storage.RangeLog // Nil once LoadRanges has returned it.
 }
 
 // Open creates or opens the log in directory. runtimeDirectory holds the intact-disk counter: it belongs to this node
@@ -112,11 +110,13 @@ func Load(directory, runtimeDirectory string, options Options) (*Log, error) {
 }
 
 func newLog(directory, runtimeDirectory string, options Options) *Log {
-	return &Log{
+	log := &Log{
 		fileSystem: cmp.Or[disk.FileSystem](options.FileSystem, disk.OS{}), directory: directory,
 		segmentBytes: cmp.Or(options.SegmentBytes, DefaultSegmentBytes), counterPath: filepath.Join(runtimeDirectory, counterFileName),
 		bootID: cmp.Or(options.bootID, getBootID()), ownership: options.Ownership, isRestored: options.IsRestored, ranges: logstate.Ranges[entryLocation]{},
 	}
+	log.restoreChecker = restorecheck.Checker{FileSystem: log.fileSystem, Directory: directory, CounterPath: log.counterPath, CounterBytes: counterBytes}
+	return log
 }
 
 func (l *Log) recoverState() error {
@@ -127,7 +127,7 @@ func (l *Log) recoverState() error {
 		return err
 	}
 	if numbers, _ := l.listSegments(); len(numbers) > 0 { // The replay reports an error, and modifies the newest segment.
-		l.isCopy = hasCopiedModificationTime(l.getSegmentPath(numbers[len(numbers)-1]))
+		l.isCopy = restorecheck.HasCopiedModificationTime(l.getSegmentPath(numbers[len(numbers)-1]))
 	}
 	if err := l.replaySegments(); err != nil {
 		return err
@@ -182,17 +182,16 @@ func (l *Log) startWriting() error {
 			return err
 		}
 	}
-	if err := l.writeOrigin(); err != nil {
+	if err := l.restoreChecker.WriteOrigin(l.getOrigin()); err != nil {
 		return err
 	}
 	// A segment of format 1 would be refused if a power loss undid its removal.
 	if err := l.fileSystem.SyncDirectory(l.directory); err != nil {
 		return err
 	}
-	if err := l.preallocateStampedFiles(); err != nil {
+	if err := l.restoreChecker.StartRecording(l.getOrigin()); err != nil {
 		return err
 	}
-	l.startStampRenewal()
 	return l.writeCounter()
 }
 
@@ -218,7 +217,7 @@ func (l *Log) appendBatch(updates []storage.LogUpdate) error {
 	var err error
 	if l.active.updateBytes >= l.segmentBytes {
 		if err = l.rotateSegment(); err == nil {
-			err = l.writeOrigin()
+			err = l.restoreChecker.WriteOrigin(l.getOrigin())
 		}
 	}
 	// A compaction makes many segments obsolete at once. The next rotations reuse them, and no Append removes more than one.
@@ -241,7 +240,7 @@ func (l *Log) appendBatch(updates []storage.LogUpdate) error {
 	if err != nil {
 		return err
 	}
-	l.requestStampRenewal()
+	l.restoreChecker.RequestStampRenewal()
 	return l.writeCounter()
 }
 
@@ -261,9 +260,7 @@ func (l *Log) findLocation(entry rangeEntry) *entryLocation {
 
 // Close implements storage.Log.
 func (l *Log) Close() (err error) {
-	if l.stopStampRenewal != nil {
-		l.stopStampRenewal()
-	}
+	l.restoreChecker.StopRecording()
 	for _, file := range []disk.File{l.active.file, l.counterFile, l.syncMarkFile} {
 		if file != nil {
 			err = errors.Join(err, file.Close())

@@ -269,6 +269,6 @@ func TestCompactionsRecycleSegments(t *testing.T) {
 	}
 	names, err := h.fileSystem.ListDirectory("/data/wal")
 	require.NoError(t, err)
-	require.Contains(t, names, originFileName)
+	require.Contains(t, names, "origin")
 	require.LessOrEqual(t, len(names)-1, 4)
 }

@@ -1,4 +1,4 @@
-package wal
+package restorecheck
 
 import (
 	"errors"
@@ -22,29 +22,29 @@ const (
 	minStampFileLifetime = 100 * time.Millisecond
 )
 
-func (l *Log) getStampDirectory() string { return filepath.Join(l.directory, stampDirectoryName) }
+func (c *Checker) getStampDirectory() string { return filepath.Join(c.Directory, stampDirectoryName) }
 
-func (l *Log) listStampPaths() []string {
-	return []string{filepath.Join(filepath.Dir(l.counterPath), stampFileName), filepath.Join(l.getStampDirectory(), stampFileName)}
+func (c *Checker) listStampPaths() []string {
+	return []string{filepath.Join(filepath.Dir(c.CounterPath), stampFileName), filepath.Join(c.getStampDirectory(), stampFileName)}
 }
 
 // hasLostStampFiles reports whether the counter's writer kept stamp files, but neither is valid. Nothing then rules out
 // a restore in place. A full disk removes only its own.
-func (l *Log) hasLostStampFiles() bool {
+func (c *Checker) hasLostStampFiles() bool {
 	isStamped := func(path string) bool {
-		data, _ := disk.ReadPrefix(disk.OS{}, path, counterBytes+stampBytes)
+		data, _ := disk.ReadPrefix(disk.OS{}, path, int64(c.CounterBytes+stampBytes))
 		return hasValidStamp(data)
 	}
-	return isStamped(l.counterPath) && !slices.ContainsFunc(l.listStampPaths(), isStamped)
+	return isStamped(c.CounterPath) && !slices.ContainsFunc(c.listStampPaths(), isStamped)
 }
 
-func (l *Log) hasCopiedStampFile(directory string) bool {
-	_, isCopy, _ := l.readStamped(filepath.Join(directory, stampFileName), 0)
+func (c *Checker) hasCopiedStampFile(directory string) bool {
+	_, isCopy, _ := c.readStamped(filepath.Join(directory, stampFileName), 0)
 	return isCopy
 }
 
-func (l *Log) replaceStampFiles() {
-	for _, path := range l.listStampPaths() {
+func (c *Checker) replaceStampFiles() {
+	for _, path := range c.listStampPaths() {
 		replaceStampFile(path)
 	}
 }
@@ -63,33 +63,34 @@ func replaceStampFile(path string) {
 }
 
 // startStampRenewal replaces the stamp files, and repeats that in the background after each send to stampRequests.
-func (l *Log) startStampRenewal() {
-	if l.counterFileID == 0 {
+func (c *Checker) startStampRenewal() {
+	if c.counterFileID == 0 {
 		return // The file system has no inodes.
 	}
-	_ = os.Mkdir(l.getStampDirectory(), disk.PrivateDirectoryMode)
-	l.replaceStampFiles()
+	_ = os.Mkdir(c.getStampDirectory(), disk.PrivateDirectoryMode)
+	c.replaceStampFiles()
 	requests, stopped := make(chan struct{}, 1), make(chan struct{})
 	var group sync.WaitGroup
 	group.Go(func() {
 		for range requests {
-			l.replaceStampFiles()
+			c.replaceStampFiles()
 			select {
 			case <-stopped:
 			case <-time.After(minStampFileLifetime):
 			}
 		}
 	})
-	l.stampRequests, l.stopStampRenewal = requests, sync.OnceFunc(func() {
+	c.stampRequests, c.stopStampRenewal = requests, func() {
 		close(requests)
 		close(stopped)
 		group.Wait()
-	})
+	}
 }
 
-func (l *Log) requestStampRenewal() {
+// RequestStampRenewal is called after each append. It does not wait.
+func (c *Checker) RequestStampRenewal() {
 	select {
-	case l.stampRequests <- struct{}{}:
+	case c.stampRequests <- struct{}{}:
 	default:
 	}
 }

@@ -1,4 +1,4 @@
-package wal
+package inode
 
 import (
 	"os"
@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readInode returns the birth time in Unix nanoseconds, and zeros for a file that is not in the operating system's file system.
-func readInode(path string) (number uint64, birthTime int64) {
+// ReadIdentity returns the birth time in Unix nanoseconds, and zeros for a file that is not in the operating system's file system.
+func ReadIdentity(path string) (number uint64, birthTime int64) {
 	var status unix.Stat_t
 	if unix.Stat(path, &status) != nil {
 		return 0, 0

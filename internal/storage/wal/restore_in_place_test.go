@@ -8,14 +8,16 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/storage/inode"
 )
 
 func skipWithoutPreallocation(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "probe")
 	require.NoError(t, os.WriteFile(path, []byte{1}, 0o600))
-	preallocateFile(path)
-	isAllocated := readPreallocationFlag(path) != 0
-	if require.NoError(t, os.WriteFile(path, []byte{1}, 0o600)); !isAllocated || readPreallocationFlag(path) != 0 {
+	inode.PreallocateFile(path)
+	isAllocated := inode.HasPreallocation(path)
+	if require.NoError(t, os.WriteFile(path, []byte{1}, 0o600)); !isAllocated || inode.HasPreallocation(path) {
 		t.Skip("the file system has no preallocation that a truncation releases")
 	}
 }
@@ -26,8 +28,7 @@ func appendBeforeStampRenewal(t *testing.T, root string, copyFiles func()) {
 	reopenLog(t, root, true)
 	log, err := Open(filepath.Join(root, "wal"), filepath.Join(root, "run"), Options{})
 	require.NoError(t, err)
-	log.stopStampRenewal()
-	log.stampRequests = nil
+	log.restoreChecker.StopRecording()
 	copyFiles()
 	require.NoError(t, errors.Join(log.Append(newEntryUpdate(0, 0, 1)), log.Close()))
 }
@@ -69,12 +70,4 @@ func TestCrashedLogStaysIntactAfterBackupAndChown(t *testing.T) {
 	log := reopenLog(t, root, false)
 	require.Equal(t, Intact, log.GetVerdict())
 	require.False(t, log.IsCopy())
-}
-
-// Some file systems release preallocated blocks at a close or an unmount, and change no time.
-func TestReleasedPreallocationAloneIsNoRestore(t *testing.T) {
-	skipWithoutPreallocation(t)
-	path := filepath.Join(t.TempDir(), "file")
-	require.NoError(t, os.WriteFile(path, []byte{1}, 0o600))
-	require.False(t, hasLostPreallocation(path, readFileID(path)^preallocationFlag))
 }

@@ -1,4 +1,4 @@
-package wal
+package inode
 
 import (
 	"errors"
@@ -21,7 +21,7 @@ func TestLargeFirstExtentIsNoPreallocation(t *testing.T) {
 	if errors.Is(err, unix.EOPNOTSUPP) || !callIoctl(file, mapExtentsRequest, unsafe.Pointer(&query)) {
 		t.Skip("the file system has no preallocation or no extents")
 	}
-	require.Zero(t, readPreallocationFlag(file.Name()))
+	require.False(t, HasPreallocation(file.Name()))
 }
 
 func TestPreallocationOnTmpfsUnderFileSizeLimit(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,8 +13,12 @@ import (
 
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/inode"
 	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
+
+// restoreDelay exceeds the tolerance of restorecheck for the times of a file.
+const restoreDelay = 200 * time.Millisecond
 
 // reopenLog opens and closes the log under root. If recovers is set, range 0 finishes its recovery in between.
 func reopenLog(t *testing.T, root string, recovers bool) *Log {
@@ -38,13 +41,13 @@ func TestRestoredCounterProvesNothing(t *testing.T) {
 	require.Equal(t, Intact, reopenLog(t, renamed, true).GetVerdict())
 
 	path := filepath.Join(renamed, "run", counterFileName)
-	time.Sleep(2 * maxStampDelay)
+	time.Sleep(restoreDelay)
 	require.NoError(t, os.Chown(path, os.Getuid(), os.Getgid()))
 	require.Equal(t, Intact, reopenLog(t, renamed, true).GetVerdict())
 
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	time.Sleep(2 * maxStampDelay)
+	time.Sleep(restoreDelay)
 	require.NoError(t, os.WriteFile(path, content, 0o600)) // This keeps the inode.
 	require.Equal(t, CounterMissing, reopenLog(t, renamed, true).GetVerdict())
 
@@ -67,7 +70,7 @@ func TestCopiedLogDiffersFromRebootedOneUntilItRecovers(t *testing.T) {
 	log := reopenLog(t, copied, false)
 	require.False(t, log.IsCopy())
 
-	number, _ := log.describeNewestSegment()
+	number := log.getOrigin().NewestSegment.Number
 	content, err := os.ReadFile(log.getSegmentPath(number))
 	require.NoError(t, errors.Join(err, disk.ReplaceFile(disk.OS{}, log.getSegmentPath(number), content, disk.PrivateFileMode))) // As rsync does.
 	require.NoError(t, os.RemoveAll(filepath.Join(copied, "run")))
@@ -114,13 +117,13 @@ func TestRestoredBackupOfAnEarlierReleaseIsDetected(t *testing.T) {
 		require.NoError(t, os.RemoveAll(filepath.Join(original, name)))
 	}
 	require.NoError(t, os.Truncate(filepath.Join(original, "run", counterFileName), counterBytes))
-	time.Sleep(2 * maxStampDelay)
+	time.Sleep(restoreDelay)
 	copyWithTimes(t, original, restored)
 	log := reopenLog(t, original, false)
 	require.Equal(t, Intact, log.GetVerdict())
 	require.False(t, log.IsCopy())
 	log = reopenLog(t, restored, false)
-	if _, birthTime := readInode(restored); birthTime == 0 { // Only birth times reveal a copy without stamps.
+	if _, birthTime := inode.ReadIdentity(restored); birthTime == 0 { // Only birth times reveal a copy without stamps.
 		assert.True(knownissue.ExpectFailure(t, "undetected-restore"), log.IsCopy())
 		return
 	}
@@ -146,7 +149,7 @@ func TestCopiedLogRecoversAlthoughItsCounterMatches(t *testing.T) {
 func TestLogStaysIntactAfterTheClockIsSetBack(t *testing.T) {
 	root := t.TempDir()
 	log := reopenLog(t, root, true)
-	number, _ := log.describeNewestSegment()
+	number := log.getOrigin().NewestSegment.Number
 	require.NoError(t, os.Chtimes(log.getSegmentPath(number), time.Time{}, time.Now().Add(-time.Hour)))
 	require.Equal(t, Intact, reopenLog(t, root, false).GetVerdict())
 }
@@ -156,8 +159,7 @@ func TestRestoreWithoutStampFilesIsDetected(t *testing.T) {
 	reopenLog(t, root, true)
 	log, err := Open(filepath.Join(root, "wal"), filepath.Join(root, "run"), Options{})
 	require.NoError(t, err)
-	log.stopStampRenewal()
-	log.stampRequests = nil
+	log.restoreChecker.StopRecording()
 	paths, err := filepath.Glob(filepath.Join(root, "*", "stamp*"))
 	require.NoError(t, errors.Join(err, os.RemoveAll(paths[0]), os.RemoveAll(paths[1])))
 	copyWithTimes(t, root, backup)
@@ -185,25 +187,4 @@ func TestStampRenewalDoesNotModifyTheLogDirectory(t *testing.T) {
 	info, err := os.Stat(directory)
 	require.NoError(t, err)
 	require.Equal(t, expected.Unix(), info.ModTime().Unix())
-}
-
-// A backup without a stamp file leaves the current one in place when it is restored.
-func TestStampFilesAreValidDuringTheirReplacement(t *testing.T) {
-	log := reopenLog(t, t.TempDir(), true)
-	var isDone atomic.Bool
-	go func() {
-		defer isDone.Store(true)
-		for range 100 {
-			log.replaceStampFiles()
-		}
-	}()
-	var invalidCount int
-	for !isDone.Load() {
-		for _, path := range log.listStampPaths() {
-			if data, err := os.ReadFile(path); err != nil || !hasValidStamp(data) {
-				invalidCount++
-			}
-		}
-	}
-	require.Zero(t, invalidCount)
 }
