@@ -12,10 +12,11 @@ import (
 )
 
 // getWitnessedPosition returns the highest committed position that this node has had in the history of its copy. After a
-// power loss only the Raft log has the last ones, since the store is synced rarely.
+// power loss only the Raft log has the last ones, since the store is synced rarely. That holds for a log of an earlier
+// epoch too: without it, a copy whose writes the later epoch lacks would pass for a prefix of that epoch.
 func (r *replica) getWitnessedPosition() storage.Position {
 	committed := r.Log.GetLast()
-	if v := r.voter; v != nil && v.epoch == r.Epoch && v.log.HasPosition(committed) {
+	if v := r.voter; v != nil && v.log.HasPosition(committed) {
 		committed = storage.GetLaterPosition(committed, v.getCommittedPosition())
 	}
 	return storage.GetLaterPosition(storage.GetLaterPosition(committed, r.ConsistentFrom), r.removedAt)

@@ -135,6 +135,7 @@ var mutations = []mutation{
 	{"r6-own-proposal-proves-loss", "core/recovery/generation.go", "known != p.proposed && ", ""},
 	{"r6-former-voter-forgets", "engine/replica/recovery_witness.go", "r.ConsistentFrom), r.removedAt)", "r.ConsistentFrom), r.ConsistentFrom)"},
 	{"r6-only-store-is-witness", "engine/replica/recovery_witness.go", "v.log.GetPosition(v.log.HardState.Commit)", "storage.Position{}"},
+	{"r6-log-of-earlier-epoch-not-reported", "engine/replica/recovery_witness.go", "v != nil && v.log.HasPosition(committed)", "v != nil && v.epoch == r.Epoch && v.log.HasPosition(committed)"},
 	{"r6-unconfirmed-entries-not-required", "core/recovery/machine.go", "if !m.isRepeated {", "if false {"},
 	{"r6-lost-majority-recovers", "core/recovery/round.go", " || r.hasMajority(false, Lost):", ":"},
 	{"r6-no-witness-majority", "engine/replica/recovery_witness.go", "2*len(missing) < siteCount", "siteCount >= 0"},
