@@ -14,8 +14,6 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | Issue and journal file | Expected failure | State | Note |
 |---|---|---|---|
 | [`write-outlives-its-connection`](bugs/write-outlives-connection.md) | `TestWriteOfALostConnectionPrecedesItsSuccessor` | No fix possible |  |
-| [`undetected-restore`](bugs/restored-directory-passes-for-original.md) | `TestLosslessRecoveryLosesNoWriteAfterASnapshotOfADisk`, `TestRestoredBackupOfAnEarlierReleaseIsDetected`, `TestSnapshotOfAVoterMachineLosesNoWrite` | Attempt failed; no fix possible | No fix for snapshots or old backups. The attempt, in the log alone, closed the last 100 ms but made `cp -a` fail |
-| [`restored-majority-serves-old-data`](bugs/restored-directory-passes-for-original.md) | `TestRestoredMajorityServesNoOldData` | Attempt failed; no fix possible | The attempt ran in the simulator |
 
 ## Wrong answers
 
@@ -42,7 +40,6 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | [`raft-log-fills-small-disk`](bugs/raft-log-fills-small-disk.md) | `TestCompactionEndsAPauseCausedByTheRaftLog` | Attempt failed | A smaller memory budget prevented it, but refused writes without a shortage |
 | [`write-overload-of-slow-links`](bugs/slow-link-collapse.md) | `TestNewLeaderSendsALargeEntryOnce`, `TestWritesBeyondASlowUplinkAreRefused`, `TestWritesBeyondTheDownlinkOfHoldersFailNoRead` | Attempt failed | Partly fixed. One design is unbuilt |
 | [`idle-leader-with-stalled-reads`](bugs/idle-leader-with-stalled-reads.md) | `TestConditionalWriteSucceedsAtIdleLeaderWithStalledReads` | Argued only | A check of read delay could move leaderships under ordinary load |
-| [`rebooted-majority-needs-every-voter`](bugs/outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible |  |
 | [`paused-voter-blocks-recovery`](bugs/paused-voter-blocks-recovery.md) | `TestPausedLogTakesTheEntriesQueuedBeforeItsPause` | Attempt failed | Partly fixed. A further fix was undone |
 | [`site-fails-with-two-votes`](bugs/site-fails-with-two-votes.md) | `TestSiteFailsAtEachStepOfNodeDrain`, `TestTwoSitesFailAtEachStepOfNodeDrain` | Attempt failed | Removing first moved the outage to the other voters. Joint consensus is unbuilt |
 | [`node-knows-no-current-peer`](bugs/absent-node-never-rejoins.md) | `TestNodeRejoinsAfterEveryPeerWasReplaced` | Attempt failed |  |

@@ -6,7 +6,6 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 
 | Known issue | Design | Obstacle |
 |---|---|---|
-| `undetected-restore` | A new inode before each acknowledgement closes the last 100 ms of a restore in place that truncates no file | Only without a reboot, unless it is synced. Built for the log alone: `cp -a` of a running log failed in 8 to 10 of 150 runs, and appends took 1.3 to 3.5 times as long. Preallocation closes the window for `cp` instead |
 | `write-overload-of-slow-links` | Holders report their feed lag, and the commit window counts it | |
 | `paused-voter-blocks-recovery` | Voter metadata overtakes the entries that wait for space | An answer describes the log in memory, which must then be durable |
 | `paused-majority-fails-reads` | A leader proposes nothing during a pause | Voters do not report a pause |
@@ -16,9 +15,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 
 - Jedis and Lettuce are untested, as are libraries with TLS under faults.
 - Metadata that the hint bug of 15a9483 damaged decoded by chance in 11 of 12.9 million tries, before one further check.
-- Not tried on real processes: a voter's restart with a cleared copy; file systems whose inode numbers change.
 - By reading, a restart resets the age of tombstones. That only delays their removal, and the retention of a minute still applies above a quarter of the keys.
-- The purge of a damaged tombstone is untried after a forced recovery.
 
 These leads were tried on real processes of `b1d367f`:
 
@@ -31,12 +28,20 @@ These leads were tried on real processes of `b1d367f`:
 | A resumed `restore --dry-run` differs from the real run | TLS, a restricted user and 1,000 expiring keys: with a clock source, without one, and (on a later build) with a clock 3 s fast | The same 1,131 to 1,181 keys were skipped. A unit test found [a difference for expired records](bugs/restore-skips-expired-keys.md), now fixed. The dry run lists as `replace` the 20 keys that the user may not write, which the real run rejects with status 1 |
 | `restore --overwrite` creates keys that expired after its start | 11 runs with 3,000 deadlines 2 ms apart | None. It [skipped 150 to 450 that had expired before it](bugs/restore-skips-expired-keys.md), now fixed |
 | A steady writer counts as a bulk load after a pause | A pause of 1 s while writes queue | **Reproduced** in 5 of 5 runs: its writes undid 8 to 76 of 100 later freezes |
-| Both acceptors of a forced recovery install a snapshot at once | The source loses its disk meanwhile | **Reproduced** in 3 of 3 runs: 200 of 200 freezes lost. That snapshot is now staged |
+| Both acceptors of a forced recovery install a snapshot at once | The source loses its disk meanwhile | **Reproduced** in 3 of 3 runs: 200 of 200 freezes lost. [Fixed](staged-snapshots.md) |
 | 16 of 9,215 renewals found the key expired | A pause or a partition of the origin | [That alone gives the symptom](renewal-arrival.md), for 80 of 80 keys |
 | `WATCH` in the Go clients during slot moves | go-redis and valkey-go through 13 stops, crashes and pauses | No value was committed twice in 5,829 transactions |
 | Salvage after a power loss | Power loss of all nodes on ext4, with flipped bits | No wrong answer in 79 rounds with 52 salvages |
 | Salvage with hint files | The same, with `maxUnhintedBytes` at 1 MiB | No wrong answer in 66 rounds, of which 11 had both a hint file and damage at the voters. In a further one, a salvaged voter with 7 MB of data paused on a disk of 200 MB; the cause is untraced |
 | Purge of a damaged tombstone | Once at a non-voter, and once at the only source of a delta | No deleted key returned |
+
+These were tried on later builds:
+
+| Lead | Test | Result |
+|---|---|---|
+| Purge of a damaged tombstone during a delta or after a forced recovery | Two stores in one process | No deleted key returned. **Reproduced** a failure of the epoch's source, which is [fixed](bugs/damaged-tombstone-stops-salvaged-voter.md) |
+| A voter restarts with a cleared copy | One of three voters, on ext4, was killed, stopped and twice lost power during whole snapshots. Another then lost its disk | All three had exactly the expected keys (one run) |
+| Inode numbers change | Three voters on unionfs-fuse, which was mounted again at each reboot | No wrong answer (one run). Restarts and a reboot of all voters recovered. With the non-voter down too, the logs counted as copies: the ranges waited for it, and `recover --if-lossless` refused. That cannot be told from a restore of the files, so docs/storage.md requires stable numbers |
 
 ## Possible outages and delays
 

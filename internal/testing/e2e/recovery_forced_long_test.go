@@ -84,8 +84,8 @@ func TestRecoveryAfterAllVotersAreRestored(t *testing.T) {
 func TestRecoveryIsRepeatedAfterAnInterruption(t *testing.T) {
 	c := startParallelCluster(t, 1)
 	c.applyToNodes(c.powerOffNode, world8Voters...)
-	c.applyToNodes(c.StartNode, world8Voters[:4]...)
-	waitForStatusText(t, c.Cluster, "voter singapore-0 does not answer")
+	c.applyToNodes(c.StartNode, world8Voters[:3]...)
+	waitForStatusText(t, c.Cluster, "does not answer, and too few other voters")
 	configuration, err := config.Load(c.GetConfigPath())
 	require.NoError(t, err)
 	client := c.newRecoveryClient()

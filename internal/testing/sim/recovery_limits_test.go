@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -18,11 +19,37 @@ func useSites(voterCount, holderCount int) func(*settings) {
 	return func(chosen *settings) { *chosen = getScenarioSettings(voterCount, holderCount) }
 }
 
-func TestSnapshotOfAVoterMachineLosesNoWrite(t *testing.T) {
-	assert.Nil(knownissue.ExpectFailure(t, "undetected-restore"), findViolation(t, "stale-read", useSites(3, 0), func(s *simulation) {
-		s.restoreDisk(2, s.writeOnlyToRaftLogs(5))
-		s.runFor(3 * s.leasePeriod)
-	}))
+// requireDeclarationIsNecessary requires a stale read after the restore of the disks that prepareDisks returns, and none
+// if their nodes start with serve --restored.
+func requireDeclarationIsNecessary(t *testing.T, voterCount int, prepareDisks func(*simulation) map[topology.NodeID]disk) {
+	for _, isDeclared := range []bool{false, true} {
+		violation := findViolation(t, "stale-read", useSites(voterCount, 0), func(s *simulation) {
+			disks := prepareDisks(s)
+			for _, id := range slices.Sorted(maps.Keys(disks)) {
+				restored := disks[id]
+				if restored.isRolledBack = isDeclared; isDeclared {
+					restored = restored.cloneDisk()
+				}
+				s.restoreDisk(id, restored)
+			}
+			s.runFor(4 * s.leasePeriod)
+			if 2*len(disks) > len(s.cluster.GetVoters(0)) {
+				s.suspendChecks() // No disk has the writes.
+				s.restartChecks()
+			}
+			s.healLinks()
+			for _, n := range s.nodes {
+				s.startNode(n)
+			}
+		})
+		assert.Equal(t, isDeclared, violation == nil, "isDeclared %v, violation %v", isDeclared, violation)
+	}
+}
+
+func TestSnapshotOfAVoterMachineMustBeDeclared(t *testing.T) {
+	requireDeclarationIsNecessary(t, 3, func(s *simulation) map[topology.NodeID]disk {
+		return map[topology.NodeID]disk{2: s.writeOnlyToRaftLogs(5)}
+	})
 }
 
 // recoverAfterDiskSnapshot restores voter 2 to a disk without the last writes, which only unreachable nodes still have.
@@ -49,22 +76,24 @@ func TestFalseAssumptionOfNoRestoreLosesWrites(t *testing.T) {
 	}))
 }
 
-func TestRestoredMajorityServesNoOldData(t *testing.T) {
-	assert.Nil(knownissue.ExpectFailure(t, "restored-majority-serves-old-data"), findViolation(t, "stale-read", useSites(3, 0), func(s *simulation) {
+func TestRestoreOfSeveralVotersMustBeDeclared(t *testing.T) {
+	requireDeclarationIsNecessary(t, 3, func(s *simulation) map[topology.NodeID]disk {
 		backups := s.backUpDisks(1, 2)
 		s.writeOnlyToRaftLogs(5)
-		s.restoreDisks(backups)
-		s.runFor(3 * s.leasePeriod)
-	}))
-	assert.Nil(knownissue.ExpectFailure(t, "restored-majority-serves-old-data"), findViolation(t, "stale-read", useSites(1, 0), func(s *simulation) {
-		backup := s.backUpDisk(1)
+		return backups
+	})
+	requireDeclarationIsNecessary(t, 5, (*simulation).writeToFirstThreeVoters)
+}
+
+func TestRestoreOfFormerSoleVoterMustBeDeclared(t *testing.T) {
+	requireDeclarationIsNecessary(t, 1, func(s *simulation) map[topology.NodeID]disk {
+		backups := s.backUpDisks(1)
 		s.growToFiveVoters()
 		s.repeatWrites(2, time.Second)
 		s.isolateNode(1)
 		s.runFor(s.leasePeriod)
-		s.restoreDisk(1, backup)
-		s.runFor(3 * s.leasePeriod)
-	}))
+		return backups
+	})
 }
 
 // An assumption of docs/guarantees.md: the voters 1 and 2 get the same messages in both runs, and must serve in the first.

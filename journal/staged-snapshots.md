@@ -1,0 +1,41 @@
+# Staging the snapshot that starts an epoch
+
+**Problem.** One lost disk of five during `recover --if-lossless` lost 200 of 200 acknowledged freezes (real processes, 3 of 3 runs that reached the fault). Three voters had the freezes. One began the epoch,
+the other two started to install its state, and then the first lost its disk. An independent tester (a model) reproduced this from a lead.
+
+A snapshot overwrites the keys in place, so the copy is unusable from the first chunk to the last. [That is safe](bugs/voter-clears-copy.md) if a majority has committed the snapshot's position without the receiver.
+Nobody has committed the start of an epoch. The simulator's check `too-few-copies` missed this, because it forgot the last applied entry whenever an epoch began.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Install at one acceptor at a time | With three voters there is only one other acceptor |
+| Send an acceptor the missing entries | The source may be a non-voter without a log, or have only orphaned keys. It needs a new message, so it would not help during an upgrade |
+| Collect the snapshot in memory, and apply it as one update | An update has at most 32 MiB, and a purged tombstone turns any delta into a whole range |
+| Write the keys under a second range ID | Records, checkpoints and repair requests name their range, and a cluster may use all IDs |
+| Stage every snapshot of a voter | It doubles the writes of each catch-up and needs space for two copies, although a majority has the position |
+| **Stage only the start of an epoch, in a redo file** | Chosen. It changes no message and no existing file format |
+
+The store syncs the file, reads it back, applies it, syncs its log and removes the file. The first update marks the range as incomplete, as it does in place. A start that finds this mark applies the file again.
+One that does not find it has the whole old or the whole new copy, and deletes the file. So no rename is needed, and an earlier release, which ignores the file, sees an ordinary interrupted snapshot.
+
+## The other ways to give up a copy
+
+| Path | Why it is safe |
+|---|---|
+| Any other snapshot | The voter first applies its own log, so a majority has the position without it |
+| The source stores its log as the epoch's state | It keeps that log until the state is durable |
+| A paused store discards a range | A majority has committed an entry beyond its log, and another voter serves the range |
+| A digest differs | A majority has agreed on another digest, and so has a copy |
+| A divergent epoch is replaced | The order comes from a voter with a lease |
+| An old voter meets a later epoch after a power loss | **It was not safe.** The voter reported only its store's position, which could be a prefix of the epoch although its Raft log had committed writes that the epoch lacked. It then took a delta and dropped the log. It now reports the log's position, so the operator must choose (`later-epoch-returns-to-four-disk-snapshots`). Random seeds found this only after [four logs could resume a range](log-quorum.md); reading the code had missed it |
+
+## Results
+
+The same steps on real processes now keep all 200 freezes, and need no `--accept-data-loss`. `TestPowerLossLeavesAllStagedUpdatesOrNone` crashes the store before every file operation of a commit and of its redo.
+The scenarios `source-of-*` cover three and five voters with deltas and whole snapshots. At first they missed the mutation for whole snapshots, because an uncompacted log can rebuild a cleared store.
+
+**Cost,** not measured. A snapshot of one chunk is one atomic update, and costs nothing. A larger one is written twice, needs free space for both, and takes about five syncs, during which the shard applies no other update.
