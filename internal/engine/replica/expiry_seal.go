@@ -1,31 +1,100 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
-	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/engine/expiryscan"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
-// applySeals returns the time at which the leader evaluates a request on records, and its schedule. Rule R10: a sealed
-// record counts as expired, so the entry must not be visible before that deadline.
-func (v *voter) applySeals(p *proposal, records []storage.Record, when rangelog.Schedule) (clock.Interval, rangelog.Schedule) {
-	e := v.replica.engine
-	now := v.rewindToArrival(p, records, e.clock.expiryTime)
-	now.Latest = v.leader.getEvaluationTime(now.Latest)
-	for index := range records {
-		record := &records[index]
-		if record.ExpiresAt != 0 && (p.loadedSeals.CoversRecord(record) || rangelog.FindSeal(v.log.GetEntriesAfter(p.loadedIndex), record) != nil) {
-			now.Earliest = max(now.Earliest, record.ExpiresAt*int64(time.Millisecond))
+const (
+	expiryScanInterval = 250 * time.Millisecond
+	// After scanKeyCount keys a scan deletes in no further range, and the next scan follows after deletionPace for each key.
+	scanKeyCount = 512
+	deletionPace = 100 * time.Microsecond
+	// maxPendingDeletionCount bounds the keys of all deletions in progress.
+	maxPendingDeletionCount = 16 * expiryscan.MaxRangeKeyCount
+)
+
+// expiryState is the node-level state of rule R10.
+type expiryState struct {
+	nextExpiryScanAt     clock.Instant
+	isScanningExpiry     bool
+	expiryCursor         int // The index in replicaList at which deletions continue.
+	pendingDeletionCount int
+	unsealedReplicas     []*replica // Those with unsealedDeadlines.
+	delayedReads         []delayedRead
+}
+
+// rangeExpiry is a leader's progress through the deadlines of one range. Times are in Unix milliseconds.
+type rangeExpiry struct {
+	unsealedDeadlines []int64 // Sorted.
+	// unsampledUntil ends the last interval whose deadlines the sample does not represent.
+	unsampledUntil int64
+	scanProgress   expiryscan.Progress
+}
+
+// runExpiry proposes the seals and deletions that are due.
+func (e *Engine) runExpiry() {
+	if len(e.maintenance.unsealedReplicas) > 0 && e.clock.expiryTime.IsBounded() {
+		e.proposeSeals()
+	}
+	if e.clock.now < e.maintenance.nextExpiryScanAt || e.maintenance.isScanningExpiry || e.clock.expiryTime == clock.Unbounded {
+		return
+	}
+	earliest, replicas := time.Duration(e.clock.expiryTime.Earliest), e.replicaList
+	scan := &expiryscan.Scan{
+		Store: e.options.Store, StartedAt: e.clock.now, ExpiredUntil: earliest.Milliseconds(), MaxDeletionBytes: maxConcurrentLoadSize, Cursor: e.maintenance.expiryCursor,
+	}
+	if e.maintenance.pendingDeletionCount < maxPendingDeletionCount {
+		scan.MaxKeyCount = scanKeyCount
+	}
+	if e.visibility.Load().Mode != ScheduleNone && e.clock.expiryTime.IsBounded() {
+		// The store indexes deadlines by whole seconds.
+		scan.SampledUntil = (earliest + rangelog.SealLimit + 2*expiryScanInterval + time.Second).Truncate(time.Second).Milliseconds() - 1
+	}
+	e.maintenance.isScanningExpiry, e.maintenance.nextExpiryScanAt = true, e.clock.now.Add(expiryScanInterval)
+	var results []expiryscan.Result
+	e.run(ReadQueue, func() (err error) {
+		results, err = scan.ScanRanges(len(replicas), func(index int) expiryscan.Range {
+			r := replicas[index]
+			return expiryscan.Range{ID: r.id, IsLeader: r.isLeader.Load(), Progress: &r.scanProgress}
+		})
+		return err
+	}, func() { e.finishExpiryScan(scan, results) })
+}
+
+func (e *Engine) finishExpiryScan(scan *expiryscan.Scan, results []expiryscan.Result) {
+	e.maintenance.isScanningExpiry, e.maintenance.expiryCursor = false, scan.Cursor
+	if scan.KeyCount >= scanKeyCount {
+		e.maintenance.nextExpiryScanAt = scan.StartedAt.Add(time.Duration(scan.KeyCount) * deletionPace)
+	}
+	for _, result := range results {
+		r := e.getReplica(result.RangeID)
+		r.unsampledUntil = cmp.Or(result.UnsampledUntil, r.unsampledUntil)
+		r.queueDeadlines(result.Deadlines)
+		if v := r.voter; v != nil && v.leader != nil && v.limitExpiryTime(scan.ExpiredUntil) == scan.ExpiredUntil {
+			r.submitDeletions(result.Deletions)
 		}
 	}
-	if wait := time.Duration(now.Earliest - e.clock.expiryTime.Earliest); wait > 0 && now.Earliest > when.VisibleAt {
-		wait = min(wait, rangelog.SealLimit)
-		when = rangelog.Schedule{VisibleAt: now.Earliest, MaxWait: wait.Truncate(time.Millisecond) + time.Millisecond}
+}
+
+// submitDeletions submits ordinary writes, so admission paces them, and a key that was written meanwhile stays.
+func (r *replica) submitDeletions(deletions []*command.Request) {
+	e, remainingCount := r.engine, len(deletions)
+	for _, deletion := range deletions {
+		r.scanProgress.IsDeleting.Store(true)
+		e.maintenance.pendingDeletionCount += len(deletion.Keys)
+		e.startOperation(deletion, message.FromRemoteSite, clientTimeout, func([]byte, message.Outcome) {
+			e.maintenance.pendingDeletionCount, remainingCount = e.maintenance.pendingDeletionCount-len(deletion.Keys), remainingCount-1
+			r.scanProgress.IsDeleting.Store(remainingCount > 0)
+		})
 	}
-	return now, when
 }
 
 // queueDeadlines makes the leader seal each of deadlines shortly before it.
@@ -52,7 +121,7 @@ func (e *Engine) proposeSeals() {
 		return min((time.Duration(e.clock.expiryTime.Latest) + advance).Milliseconds(), e.getSealLimit())
 	}
 	advance = e.options.PolicyOverride.ApplyToDuration(advance, 4*rangelog.SealLimit)
-	// The further half of a lead bounds the rate of seals in a range whose keys expire continuously.
+	// Sealing half a lead beyond what is due bounds the rate of seals in a range whose keys expire continuously.
 	dueUntil, maxUntil := getSealTime(advance), getSealTime(advance+e.scheduler.lead/2)
 	var continued []*replica
 	e.maintenance.unsealedReplicas = slices.DeleteFunc(e.maintenance.unsealedReplicas, func(r *replica) bool {
@@ -78,7 +147,7 @@ func (r *replica) proposeSeal(maxUntil int64) {
 	if v.processReady(); !v.canPropose() {
 		return
 	}
-	if r.unsealedDeadlines[0] <= r.unsampledUntil { // Any millisecond may be a deadline, so few long seals cover them.
+	if r.unsealedDeadlines[0] <= r.unsampledUntil { // Any millisecond may be a deadline, so seal as far as possible, which needs the fewest entries.
 		until := min(r.unsampledUntil, r.engine.getSealLimit())
 		maxUntil = max(maxUntil, until)
 		r.queueDeadlines([]int64{until, min(until+1, r.unsampledUntil)})

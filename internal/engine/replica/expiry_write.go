@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/lease"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/redis/command"
@@ -18,7 +19,7 @@ import (
 // find the record after an election or a queue has delayed it. A write that arrived over SealLimit early protects that
 // deadline: while it is queued, the leader appends nothing that would make the expiry final.
 //
-// Times in this file are Unix milliseconds.
+// Arrival times and deadlines are Unix milliseconds.
 
 const noProtectedDeadline = math.MaxInt64
 
@@ -46,6 +47,25 @@ func (v *voter) findLastArrivalTime() int64 {
 // recordArrival accounts for the entry of p, which has writes.
 func (v *voter) recordArrival(p *proposal) {
 	v.leader.lastArrivalTime = min(max(v.leader.lastArrivalTime, p.Arrival.Time), v.replica.getCurrentArrival().Time)
+}
+
+// applySeals returns the time at which the leader evaluates a request on records, and its schedule. Rule R10: a sealed
+// record counts as expired, so the entry must not be visible before that deadline.
+func (v *voter) applySeals(p *proposal, records []storage.Record, when rangelog.Schedule) (clock.Interval, rangelog.Schedule) {
+	e := v.replica.engine
+	now := v.rewindToArrival(p, records, e.clock.expiryTime)
+	now.Latest = v.leader.getEvaluationTime(now.Latest)
+	for index := range records {
+		record := &records[index]
+		if record.ExpiresAt != 0 && (p.loadedSeals.CoversRecord(record) || rangelog.FindSeal(v.log.GetEntriesAfter(p.loadedIndex), record) != nil) {
+			now.Earliest = max(now.Earliest, record.ExpiresAt*int64(time.Millisecond))
+		}
+	}
+	if wait := time.Duration(now.Earliest - e.clock.expiryTime.Earliest); wait > 0 && now.Earliest > when.VisibleAt {
+		wait = min(wait, rangelog.SealLimit)
+		when = rangelog.Schedule{VisibleAt: now.Earliest, MaxWait: wait.Truncate(time.Millisecond) + time.Millisecond}
+	}
+	return now, when
 }
 
 // rewindToArrival returns the time at which the leader evaluates p on records, before it applies the seals. If a record has
@@ -147,4 +167,34 @@ func (v *voter) limitExpiryTime(until int64) int64 {
 		}
 	}
 	return until
+}
+
+// Rule R10: a relative deadline counts from a time after which no read misses the write. Reads miss an unscheduled write
+// until its intent arrives.
+
+// needsIntentLead reports whether request is unscheduled, and so needs scheduleAfterIntent for its relative deadline.
+func (e *Engine) needsIntentLead(request *command.Request) bool {
+	return request.HasRelativeExpiry() && !e.maySchedule(request) && len(e.cluster.Nodes) > 1 && e.canStampExactly()
+}
+
+// isResumingWrites reports whether l may still get writes that have waited for a failover. The delay of scheduleAfterIntent, on
+// their entries or on an earlier one, would make them exceed the promised failover time.
+func (e *Engine) isResumingWrites(l *leader) bool {
+	return e.isFailoverRecent() && e.clock.now.Sub(l.electedAt) < e.timing.GetMaxRoundTrip()
+}
+
+// scheduleAfterIntent returns a time by which every connected holder has an intent that is sent now, even on an
+// asymmetric path. It becomes the entry's timestamp.
+func (e *Engine) scheduleAfterIntent(maxLead time.Duration) rangelog.Schedule {
+	arrivalTime := time.Duration(e.clock.expiryTime.Latest) + min(e.grants.maxHolderRoundTrip+e.flushInterval, maxLead)
+	return lease.NewSchedule(int64(arrivalTime.Truncate(time.Millisecond)+time.Millisecond), e.clock.expiryTime)
+}
+
+// getEvaluationTime raises latest to the timestamp of the last entry, which the next one follows. Otherwise a remaining
+// time could exceed the TTL that the last entry has set.
+func (l *leader) getEvaluationTime(latest int64) int64 {
+	if l.lastEntryTime-int64(maxAnswerableLead) >= latest { // A wrong clock gave that timestamp.
+		return latest
+	}
+	return max(latest, l.lastEntryTime)
 }
