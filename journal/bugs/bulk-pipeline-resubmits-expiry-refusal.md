@@ -11,3 +11,5 @@
 **Tests.** `TestExpiryRefusalOfABulkPipelineIsNotResubmitted` and `TestExpiryRefusalInABurstIsNotResubmitted`.
 
 **Cost.** A client that cannot resend, such as `redis-cli --pipe`, gets an error for a conditional write whose key expires while it waits. Plain `SET`s never get this refusal.
+
+[Evaluation at the arrival](../renewal-arrival.md) has since replaced that refusal, and those tests.

@@ -27,10 +27,6 @@ func NewArityError(name string) error {
 // EncodeTryAgain returns the reply for a command that had no effect, never will, and can be retried at once.
 func EncodeTryAgain(reason string) []byte { return AppendError(nil, Error("TRYAGAIN "+reason)) }
 
-// ExpiryRefusal is the reply to a write that was in time for its key's deadline, but was evaluated too late. Only the
-// client may repeat that write, because a second attempt finds no key.
-const ExpiryRefusal = "-TRYAGAIN a key expired while the command waited for an overloaded or failed leader of its range\r\n"
-
 // EncodeClusterDown returns the reply for a command that had no effect, and never will, for lack of a quorum.
 func EncodeClusterDown(reason string) []byte { return AppendError(nil, Error("CLUSTERDOWN "+reason)) }
 

@@ -53,8 +53,6 @@ type Request struct {
 	ExtraTimeout time.Duration
 	// Deadline, unless it is zero, is the node's elapsed time from which no leader accepts the write. It is not a part of the wire form.
 	Deadline clock.Instant
-	// Age is the time since the first arrival of a resubmitted write (rule R10). It is not a part of the wire form.
-	Age time.Duration
 	// ClockBound is the client's lower bound of the node's elapsed time at the start of a read, or zero. It is not a part of the wire form.
 	ClockBound clock.Instant
 	// QueueObserver, if not nil, lets the client's connection apply backpressure. It is not a part of the wire form.
