@@ -23,7 +23,7 @@ So a client sends a bound with each batch of reads. What it can miss is then the
 A first version also made a confirmed read ignore `latest`. No scenario noticed its removal: a confirmation takes a round trip, so the clock has reached the bound after a shorter pause, and the echoes
 reveal a longer one. It was deleted. The margin in turn hid the mutation `r3-no-drift-margin`, so most simulated runs omit the margin.
 
-With real processes and an emulated clock that stops, a read after the pause returned the old value without a bound, and was refused with one.
+With real processes and an emulated clock that stops, the Go client read the old value in 3 of 3 runs if the node ignored bounds, and otherwise in 0 of 3.
 
 **A false bound** must harm only its connection, so it causes no resume, and its reads have their own queue and never become entries for that reason.
 

@@ -11,4 +11,4 @@ Memory, clocks and input are equal, so it gives the same answer. Either that is 
 
 **Fix.** [Both are now used](../machine-pauses.md). The proof still holds for a read that has neither, so docs/guarantees.md states that as an assumption.
 
-**Tests.** `TestReadRightAfterUnreportedMachinePause` requires the stale read without a bound. The scenarios `clock-bound-*` and `TestClockBoundPreventsStaleReadAfterMachinePause` require none with one.
+**Tests.** `TestReadRightAfterUnreportedMachinePause` requires the stale read without a bound. The scenarios `clock-bound-*` and `TestGoClientReadsNoStaleValueAfterMachinePause` require none with one.
