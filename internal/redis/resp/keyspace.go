@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	keyspaceTimeout = 3 * time.Second
+	keyspaceTimeout = protocol.AnswerTimeout * 3 / 4
 	// maxScanCount caps the COUNT hint, so that a reply of the largest keys stays below command.MaxReplySize.
 	maxScanCount = 2000
 	// maxPatternSize bounds the cost of matching, which is the product of the pattern and key sizes.
