@@ -211,7 +211,7 @@ func (p *pipeline) answerPart(answered *part, reply []byte, isLocal bool) {
 	if answered.reply != nil {
 		return
 	}
-	pending, isReadOnly := answered.pending, answered.task != nil && !answered.task.isWrite
+	pending, isReadOnly := answered.pending, answered.task != nil && answered.request.IsReadOnly
 	if len(reply) > largeReplySize {
 		reply = p.limitReply(isReadOnly, reply)
 	}

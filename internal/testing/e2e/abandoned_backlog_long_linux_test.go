@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // The FIN of a connection waits behind the input that exceeds the receive buffer.
@@ -65,6 +67,40 @@ func TestResumedProcessRunsNoWriteOfAClosedConnectionWithAFullSocket(t *testing.
 			require.NoError(t, err)
 		}
 		require.NoError(t, connection.Close())
+	}
+	requireValue(t, client, "card", "frozen")
+}
+
+// A client may time out without closing its connection.
+func TestResumedProcessRunsNoLateWriteOfAnOpenConnection(t *testing.T) {
+	t.Parallel()
+	cluster := startFourSites(t)
+	client := connectToNode(t, cluster, "a-0")
+	node, err := cluster.FindNode("d-0")
+	require.NoError(t, err)
+	proxy, proxyAddress := startProxyProcess(t, filepath.Join(cluster.Directory, "cluster.toml"), "--site=b")
+	require.NoError(t, cluster.PauseNode(t.Context(), node.Name))
+	pauseProxy(t, proxy)
+	setValue(t, client, "card", "new") // It outlasts the delivery of the node's signal.
+
+	var connections []net.Conn
+	for _, address := range []string{node.ClientAddress, proxyAddress} {
+		connection, err := net.Dial("tcp", address)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, connection.Close()) })
+		require.NoError(t, connection.SetDeadline(time.Now().Add(time.Minute)))
+		_, err = io.WriteString(connection, "SET card active\r\n")
+		require.NoError(t, err)
+		connections = append(connections, connection)
+	}
+	time.Sleep(protocol.AnswerTimeout)
+	setValue(t, client, "card", "frozen")
+	require.NoError(t, cluster.ResumeNode(t.Context(), node.Name))
+	require.NoError(t, proxy.Signal(syscall.SIGCONT))
+	for _, connection := range connections {
+		reply, err := bufio.NewReader(connection).ReadString('\n')
+		require.NoError(t, err)
+		require.Contains(t, reply, "-TRYAGAIN timeout before the write could start")
 	}
 	requireValue(t, client, "card", "frozen")
 }
