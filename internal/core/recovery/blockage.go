@@ -14,7 +14,7 @@ type Cause uint8
 const (
 	// NotBlocked is the cause of a voter that runs, or that has not tried to recover yet.
 	NotBlocked Cause = iota
-	// VoterMissing means that the voters that have answered cannot vouch for the log without Blockage.Node.
+	// VoterMissing means that the voters that have answered cannot confirm the log without Blockage.Node.
 	VoterMissing
 	// WitnessesMissing means that a majority lacks proof of an intact disk, and too few non-voter sites have reported.
 	WitnessesMissing

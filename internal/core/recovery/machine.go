@@ -58,8 +58,8 @@ type Decision struct {
 	Generations Generations
 	// Leader is the node from which Log was adopted, if it leads in the term of Log, and otherwise zero.
 	Leader topology.NodeID
-	// RequiredPosition is or may be committed. An Intact log may lack it because it was restored with its proof, so the voter
-	// votes for no log that ends before it, and vouches for no holder until its own log has reached it.
+	// RequiredPosition is or may be committed. An Intact log may lack it because it was restored with its restart counter, so the voter
+	// votes for no log that ends before it, and verifies no holder's copy until its own log has reached it.
 	RequiredPosition storage.Position
 }
 

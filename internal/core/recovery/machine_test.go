@@ -69,7 +69,7 @@ func TestDecisionHasLogAndCommitIndexOfOneAnswer(t *testing.T) {
 
 func TestIntactVoterKeepsLogAndRequiresCommittedPosition(t *testing.T) {
 	v := startTestVoter(Intact, Intact, Intact)
-	v.round.Answers[1].Last, v.round.Witnesses = laterPosition, listWitnesses(Witness{7, laterPosition})
+	v.round.Answers[1].Last, v.round.HolderReports = laterPosition, listReports(PositionReport{7, laterPosition})
 	v.addAnswers()
 	require.Equal(t, &Decision{Log: v.log, RequiredPosition: laterPosition}, v.decideAfter(0))
 }

@@ -15,7 +15,8 @@ import (
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
-// State says what a node's log of one range is worth. The values are part of the wire format.
+// State classifies whether a node's Raft log of one range contains every entry that the node has acknowledged.
+// The values are part of the wire format.
 type State uint8
 
 const (
@@ -44,8 +45,8 @@ type Answer struct {
 	// CommittedVoters and LatestVoters are the voter sets at CommitIndex and at Last. A node without a log gives the
 	// newest set that it knows.
 	CommittedVoters, LatestVoters []topology.NodeID
-	// Witnessed is the highest committed position that the node has had.
-	Witnessed         storage.Position
+	// HighestCommitted is the highest committed position that the node has had.
+	HighestCommitted  storage.Position
 	Generations       Generations
 	ConfigurationRank uint64 // The Rank of its topology.ConfigurationID.
 	// LongestCandidacy is that of the longest lease period that the node knows of, or zero if it knows of no change (rule R11).
@@ -56,8 +57,8 @@ type Answer struct {
 	Entries []*rangelog.Entry
 }
 
-// Witness is a holder's report of the highest committed position that it has had.
-type Witness struct {
+// PositionReport is a holder's report of the highest committed position that it has had.
+type PositionReport struct {
 	Node     topology.NodeID
 	Position storage.Position
 }
@@ -69,10 +70,10 @@ type Round struct {
 	ConfiguredVoters []topology.NodeID
 	// NewerNode is a running node that joined after the voter's configuration, or zero.
 	NewerNode topology.NodeID
-	// Witnesses and HasWitnessMajority take time in proportion to the sites, so they are called only when the answers do not decide.
-	Witnesses iter.Seq[Witness]
-	// HasWitnessMajority reports whether more than half of the non-voter sites are among Witnesses, or there is no such site.
-	HasWitnessMajority func() bool
+	// HolderReports and HasSiteMajority take time in proportion to the sites, so they are called only when the answers do not decide.
+	HolderReports iter.Seq[PositionReport]
+	// HasSiteMajority reports whether more than half of the non-voter sites are among HolderReports, or there is no such site.
+	HasSiteMajority func() bool
 	// HasWaited is set once every node that is reachable has had the time to answer.
 	HasWaited bool
 	// MinTerm, unless zero, exceeds every term in which the voter may have acknowledged an entry before its start. A missing leader
@@ -138,21 +139,21 @@ func (r *Round) FindBlockage() Blockage {
 		required = append(required, r.ConfiguredVoters...) // The logs may all precede a change of the voter set.
 	}
 	missingVoter := r.findMissingVoter(required)
-	// An Intact voter waits for the others for a while, and after that needs the witnesses in their place: its disk may
-	// have been restored with its proof, or superseded in a recovery that only the missing voters know of.
+	// An Intact voter waits for the others for a while, and then needs a site majority instead: its disk may
+	// have been restored with its restart counter, or superseded in a recovery that only the missing voters know of.
 	if missingVoter != 0 && (own.State != Intact || !isProven || !r.HasWaited) && !r.hasLogQuorum() {
 		return Blockage{VoterMissing, missingVoter}
 	}
-	switch witness := r.findWitnessAhead(r.findElectableLogEnd()); {
+	switch nodeAhead := r.findNodeAhead(r.findElectableLogEnd()); {
 	case r.NewerNode != 0 && !isProven:
 		return Blockage{ConfigurationOld, r.NewerNode}
 	case highest.Last.Index == 0 || r.hasMajority(false, Lost):
 		return Blockage{Cause: DisksLost}
-	case witness != 0:
-		return Blockage{HolderAhead, witness}
-	case missingVoter != 0 && !r.HasWitnessMajority():
+	case nodeAhead != 0:
+		return Blockage{HolderAhead, nodeAhead}
+	case missingVoter != 0 && !r.HasSiteMajority():
 		return Blockage{VoterMissing, missingVoter}
-	case !isProven && !r.HasWitnessMajority(), own.State == Intact && !r.HasWaited && !r.HasWitnessMajority():
+	case !isProven && !r.HasSiteMajority(), own.State == Intact && !r.HasWaited && !r.HasSiteMajority():
 		return Blockage{Cause: WitnessesMissing}
 	default:
 		return Blockage{}
@@ -214,42 +215,42 @@ func (r *Round) findMissingVoter(voters []topology.NodeID) topology.NodeID {
 	return 0
 }
 
-// visitWitnesses yields the holders' reports and the voters' answers.
-func (r *Round) visitWitnesses(yield func(Witness) bool) {
-	for witness := range r.Witnesses {
-		if !yield(witness) {
+// visitPositionReports yields the holders' reports and the voters' answers.
+func (r *Round) visitPositionReports(yield func(PositionReport) bool) {
+	for report := range r.HolderReports {
+		if !yield(report) {
 			return
 		}
 	}
 	for _, answer := range r.Answers {
-		if !yield(Witness{answer.From, answer.Witnessed}) {
+		if !yield(PositionReport{answer.From, answer.HighestCommitted}) {
 			return
 		}
 	}
 }
 
 // isAheadOf reports whether a log that ends at last cannot have the committed position.
-func (w Witness) isAheadOf(last storage.Position) bool {
-	isSameEpoch := lineage.GetEpoch(w.Position.Term) == lineage.GetEpoch(last.Term)
-	return last.IsBefore(w.Position) || isSameEpoch && last.Index < w.Position.Index
+func (p PositionReport) isAheadOf(last storage.Position) bool {
+	isSameEpoch := lineage.GetEpoch(p.Position.Term) == lineage.GetEpoch(last.Term)
+	return last.IsBefore(p.Position) || isSameEpoch && last.Index < p.Position.Index
 }
 
-// findWitnessAhead returns a node that is ahead of last, or zero.
-func (r *Round) findWitnessAhead(last storage.Position) topology.NodeID {
-	for witness := range r.visitWitnesses {
-		if witness.isAheadOf(last) {
-			return witness.Node
+// findNodeAhead returns a node that is ahead of last, or zero.
+func (r *Round) findNodeAhead(last storage.Position) topology.NodeID {
+	for report := range r.visitPositionReports {
+		if report.isAheadOf(last) {
+			return report.Node
 		}
 	}
 	return 0
 }
 
-// findCommittedPosition returns the highest witnessed position that an electable log has reached.
+// findCommittedPosition returns the highest reported position that an electable log has reached.
 func (r *Round) findCommittedPosition() (committed storage.Position) {
 	last := r.findElectableLogEnd()
-	for witness := range r.visitWitnesses {
-		if !witness.isAheadOf(last) {
-			committed = storage.GetLaterPosition(committed, witness.Position)
+	for report := range r.visitPositionReports {
+		if !report.isAheadOf(last) {
+			committed = storage.GetLaterPosition(committed, report.Position)
 		}
 	}
 	return committed

@@ -22,7 +22,7 @@ var (
 
 // newRound returns the round of node 1 in a range with one voter for each state. All have the same log.
 func newRound(states ...State) *Round {
-	round := &Round{Witnesses: listWitnesses(), HasWitnessMajority: func() bool { return true }, HasWaited: true}
+	round := &Round{HolderReports: listReports(), HasSiteMajority: func() bool { return true }, HasWaited: true}
 	for index := range states {
 		round.ConfiguredVoters = append(round.ConfiguredVoters, topology.NodeID(index+1))
 	}
@@ -34,9 +34,9 @@ func newRound(states ...State) *Round {
 	return round
 }
 
-func listWitnesses(witnesses ...Witness) iter.Seq[Witness] { return slices.Values(witnesses) }
+func listReports(reports ...PositionReport) iter.Seq[PositionReport] { return slices.Values(reports) }
 
-func removeWitnesses(r *Round) { r.HasWitnessMajority = func() bool { return false } }
+func removeSiteMajority(r *Round) { r.HasSiteMajority = func() bool { return false } }
 
 func TestFindBlockage(t *testing.T) {
 	electLeader := func(r *Round) { r.Answers[1].IsLeader = true }
@@ -59,29 +59,29 @@ func TestFindBlockage(t *testing.T) {
 		"four logs":                           {fourLogs, setMinTerm(5), Blockage{}},
 		"four logs before a term is chosen":   {fourLogs, nil, Blockage{VoterMissing, 5}},
 		"four logs in an earlier term":        {fourLogs, setMinTerm(6), Blockage{VoterMissing, 5}},
-		"four logs without reports":           {fourLogs, func(r *Round) { r.MinTerm = 5; removeWitnesses(r) }, Blockage{VoterMissing, 5}},
+		"four logs without reports":           {fourLogs, func(r *Round) { r.MinTerm = 5; removeSiteMajority(r) }, Blockage{VoterMissing, 5}},
 		"four logs and a newer configuration": {fourLogs, func(r *Round) { r.MinTerm, r.Answers[2].ConfigurationRank = 5, 2 }, Blockage{VoterMissing, 5}},
 		"four logs of other voters":           {fourLogs, func(r *Round) { r.MinTerm, r.ConfiguredVoters = 5, []topology.NodeID{1, 2, 3, 5, 6} }, Blockage{VoterMissing, 5}},
-		"four logs behind a holder":           {fourLogs, func(r *Round) { r.MinTerm, r.Witnesses = 5, listWitnesses(Witness{7, laterPosition}) }, Blockage{HolderAhead, 7}},
+		"four logs behind a holder":           {fourLogs, func(r *Round) { r.MinTerm, r.HolderReports = 5, listReports(PositionReport{7, laterPosition}) }, Blockage{HolderAhead, 7}},
 		"three logs and a lost one":           {[]State{Unproven, Lost, Intact, Running, silent}, setMinTerm(5), Blockage{VoterMissing, 5}},
 		"all rebooted":                        {[]State{Unproven, Unproven, Lost}, nil, Blockage{}},
-		"all rebooted without witnesses":      {[]State{Unproven, Unproven, Intact}, removeWitnesses, Blockage{Cause: WitnessesMissing}},
-		"one rebooted without witnesses":      {[]State{Unproven, Intact, Running}, removeWitnesses, Blockage{}},
+		"all rebooted without reports":        {[]State{Unproven, Unproven, Intact}, removeSiteMajority, Blockage{Cause: WitnessesMissing}},
+		"one rebooted without reports":        {[]State{Unproven, Intact, Running}, removeSiteMajority, Blockage{}},
 		"majority lost":                       {[]State{Lost, Lost, Running}, nil, Blockage{Cause: DisksLost}},
 		"stopped voter":                       {[]State{Unproven, Unproven, Stopped}, nil, Blockage{VoterMissing, 3}},
-		"holder ahead":                        {[]State{Unproven, Unproven, Unproven}, func(r *Round) { r.Witnesses = listWitnesses(Witness{7, laterPosition}) }, Blockage{HolderAhead, 7}},
+		"holder ahead":                        {[]State{Unproven, Unproven, Unproven}, func(r *Round) { r.HolderReports = listReports(PositionReport{7, laterPosition}) }, Blockage{HolderAhead, 7}},
 		"holder ahead in an older term": {[]State{Unproven}, func(r *Round) {
-			r.Witnesses = listWitnesses(Witness{7, storage.Position{Term: 4, Index: 11}})
+			r.HolderReports = listReports(PositionReport{7, storage.Position{Term: 4, Index: 11}})
 		}, Blockage{HolderAhead, 7}},
-		"former voter ahead":                {[]State{Unproven, Intact, Lost}, func(r *Round) { r.Answers[2].Witnessed = laterPosition }, Blockage{HolderAhead, 3}},
-		"silent configured voter":           {[]State{Unproven, Intact, Lost}, func(r *Round) { r.ConfiguredVoters = []topology.NodeID{1, 2, 4} }, Blockage{VoterMissing, 4}},
-		"newer configuration":               {[]State{Unproven, Intact, Lost}, func(r *Round) { r.Answers[2].ConfigurationRank = 2 }, Blockage{VoterMissing, 3}},
-		"intact majority":                   {[]State{Intact, Intact, Running, silent, silent}, nil, Blockage{}},
-		"intact majority without witnesses": {[]State{Intact, Running, Running, silent, silent}, removeWitnesses, Blockage{VoterMissing, 4}},
-		"all intact without witnesses":      {[]State{Intact, Intact, Intact}, removeWitnesses, Blockage{}},
-		"intact beside running majority":    {[]State{Intact, Running, Running, Running, silent}, removeWitnesses, Blockage{}},
+		"former voter ahead":              {[]State{Unproven, Intact, Lost}, func(r *Round) { r.Answers[2].HighestCommitted = laterPosition }, Blockage{HolderAhead, 3}},
+		"silent configured voter":         {[]State{Unproven, Intact, Lost}, func(r *Round) { r.ConfiguredVoters = []topology.NodeID{1, 2, 4} }, Blockage{VoterMissing, 4}},
+		"newer configuration":             {[]State{Unproven, Intact, Lost}, func(r *Round) { r.Answers[2].ConfigurationRank = 2 }, Blockage{VoterMissing, 3}},
+		"intact majority":                 {[]State{Intact, Intact, Running, silent, silent}, nil, Blockage{}},
+		"intact majority without reports": {[]State{Intact, Running, Running, silent, silent}, removeSiteMajority, Blockage{VoterMissing, 4}},
+		"all intact without reports":      {[]State{Intact, Intact, Intact}, removeSiteMajority, Blockage{}},
+		"intact beside running majority":  {[]State{Intact, Running, Running, Running, silent}, removeSiteMajority, Blockage{}},
 		"only an unproven log has the write": {[]State{Intact, Intact, Unproven}, func(r *Round) {
-			r.Answers[2].Last, r.Answers[2].Witnessed = laterPosition, laterPosition
+			r.Answers[2].Last, r.Answers[2].HighestCommitted = laterPosition, laterPosition
 		}, Blockage{HolderAhead, 3}},
 		"intact majority early":   {[]State{Intact, Intact, silent}, func(r *Round) { r.HasWaited = false }, Blockage{VoterMissing, 3}},
 		"intact minority":         {[]State{Intact, Unproven, silent}, nil, Blockage{VoterMissing, 3}},
@@ -116,7 +116,7 @@ func FuzzReadGenerations(f *testing.F) {
 // The silent voter may have the holder's writes. Only HolderAhead keeps a recovery without both from passing as lossless.
 func TestHolderAheadOfAnsweringVotersAllowsForSilentVoter(t *testing.T) {
 	round := newRound(Intact, Running, silent)
-	round.Witnesses = listWitnesses(Witness{7, laterPosition})
+	round.HolderReports = listReports(PositionReport{7, laterPosition})
 	require.Equal(t, Blockage{HolderAhead, 7}, round.FindBlockage())
 	require.Contains(t, round.FindBlockage().Describe("a"), "a voter that has them does not answer yet")
 }

@@ -62,7 +62,7 @@ func listSamples() []sample {
 		newSample(Leaderless{2, position, 3, true}, (*Decoder).ReadLeaderless),
 		newSample(RecoveryQuery{1, 2, 3, position, 4, 500}, (*Decoder).ReadRecoveryQuery),
 		newSample(&RecoveryAnswer{1, recovery.Answer{
-			From: 2, State: recovery.Running, IsLeader: true, Term: 4, CommitIndex: 5, Last: position, Witnessed: storage.Position{Term: 6, Index: 7},
+			From: 2, State: recovery.Running, IsLeader: true, Term: 4, CommitIndex: 5, Last: position, HighestCommitted: storage.Position{Term: 6, Index: 7},
 			CommittedVoters: []topology.NodeID{8}, LatestVoters: []topology.NodeID{9}, Generations: recovery.Generations{10: 11}, ConfigurationRank: 12,
 			Base: storage.LogBase{Voters: []topology.NodeID{13}}, Entries: []*rangelog.Entry{entry}, LongestCandidacy: time.Second,
 		}, lineage.Ancestry{1 << 50}}, func(d *Decoder) *RecoveryAnswer { return d.ReadRecoveryAnswer(2) }),

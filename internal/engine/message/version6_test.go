@@ -69,7 +69,7 @@ func encodeVersion6Records(t *testing.T) map[string][]byte {
 		"Leaderless":      Leaderless{Term: 2, Last: position, Health: 3, ReachesLeader: true}.AppendTo(nil, rangeID),
 		"RecoveryQuery":   RecoveryQuery{Nonce: 1, Epoch: 2, Generation: 3, Last: position, DurableIndex: 4}.AppendTo(nil, rangeID),
 		"RecoveryAnswer": (&RecoveryAnswer{Nonce: 3, Answer: recovery.Answer{
-			State: recovery.Running, IsLeader: true, Term: 4, CommitIndex: 5, Last: position, Witnessed: storage.Position{Term: 6, Index: 7},
+			State: recovery.Running, IsLeader: true, Term: 4, CommitIndex: 5, Last: position, HighestCommitted: storage.Position{Term: 6, Index: 7},
 			CommittedVoters: []topology.NodeID{8}, LatestVoters: []topology.NodeID{9}, Generations: recovery.Generations{10: 11}, ConfigurationRank: 12,
 			Base: storage.LogBase{Position: storage.Position{Term: 13, Index: 14}, Voters: []topology.NodeID{15}}, Entries: []*rangelog.Entry{entry},
 		}}).AppendTo(nil, rangeID),

@@ -113,7 +113,7 @@ type RecoveryAnswer struct {
 // AppendTo implements Record.
 func (m *RecoveryAnswer) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
 	buffer, offset := beginRecord(buffer, RecoveryAnswerKind, rangeID, m.Nonce, uint64(m.State), wire.EncodeBool(m.IsLeader),
-		m.Term, m.CommitIndex, m.Last.Term, m.Last.Index, m.Witnessed.Term, m.Witnessed.Index, m.ConfigurationRank)
+		m.Term, m.CommitIndex, m.Last.Term, m.Last.Index, m.HighestCommitted.Term, m.HighestCommitted.Index, m.ConfigurationRank)
 	buffer = m.Generations.AppendTo(field.AppendVoters(field.AppendVoters(buffer, m.CommittedVoters), m.LatestVoters))
 	buffer = field.AppendVoters(wire.AppendUvarints(buffer, m.Base.Term, m.Base.Index), m.Base.Voters)
 	buffer = wire.AppendUvarints(buffer, uint64(len(m.Entries)))
@@ -131,7 +131,7 @@ func (d *Decoder) ReadRecoveryAnswer(from topology.NodeID) *RecoveryAnswer {
 		Nonce: r.ReadUvarint(),
 		Answer: recovery.Answer{
 			From: from, State: field.ReadEnum(r, recovery.StateCount), IsLeader: r.ReadBool(),
-			Term: r.ReadUvarint(), CommitIndex: r.ReadUvarint(), Last: d.ReadPosition(), Witnessed: d.ReadPosition(),
+			Term: r.ReadUvarint(), CommitIndex: r.ReadUvarint(), Last: d.ReadPosition(), HighestCommitted: d.ReadPosition(),
 			ConfigurationRank: r.ReadUvarint(), CommittedVoters: field.ReadVoters(r), LatestVoters: field.ReadVoters(r),
 			Generations: recovery.ReadGenerations(r),
 			Base:        storage.LogBase{Position: d.ReadPosition(), Voters: field.ReadVoters(r)},

@@ -8,7 +8,7 @@ import (
 )
 
 // coverSubscriber starts to cover the range on a stream: a released base, then every intent above it (rule R1).
-// The holder counts the grants only if this voter vouches that its history has the holder's copy (rule R8).
+// The holder counts the grants only if this voter has verified that its history has the holder's copy (rule R8).
 func (v *voter) coverSubscriber(holder *subscriber) {
 	r, s := v.replica, holder.stream
 	if v.witnessLease.isMissing {
@@ -16,7 +16,7 @@ func (v *voter) coverSubscriber(holder *subscriber) {
 		return
 	}
 	base, entries := lease.BuildCover(&r.ReplicaState, &v.log.Log)
-	holder.isPrefixVerified = holder.isPrefixVerified || v.canVouchFor(holder.report.Position)
+	holder.isPrefixVerified = holder.isPrefixVerified || v.containsHolderPosition(holder.report.Position)
 	if !holder.isPrefixVerified {
 		holder.isCopyChecked, r.hasUncheckedCopy = false, true
 	}

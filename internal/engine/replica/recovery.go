@@ -16,7 +16,7 @@ import (
 // recoveryState is the progress of rule R6 at a voter that has not started Raft.
 type recoveryState struct {
 	recovery.Machine
-	// extraVoters were named by answers, or are needed as witnesses.
+	// extraVoters were named by answers, or must report their positions.
 	extraVoters  []topology.NodeID
 	sourceLeader topology.NodeID // See recovery.Decision.Leader.
 	warningDueAt clock.Instant   // Zero until a round has expired.
@@ -26,7 +26,7 @@ func (e *Engine) newRecoveryState(logState recovery.State) *recoveryState {
 	return &recoveryState{Machine: recovery.NewMachine(e.self.id, logState, e.clock.now, e.timing.GetMaxCandidacy())}
 }
 
-// restartRecovery replaces the voter by a recovering one with the same log, which is worth at most logState.
+// restartRecovery replaces the voter by a recovering one with the same log, whose state is at most logState.
 func (v *voter) restartRecovery(logState recovery.State) {
 	if v.recovery != nil {
 		logState = min(logState, v.recovery.GetLogState())
@@ -176,7 +176,7 @@ func (r *replica) getRecoveryInput() recovery.Round {
 	e := r.engine
 	return recovery.Round{
 		Answers: []*recovery.Answer{&r.describeLog(0).Answer}, ConfiguredVoters: e.cluster.GetVoters(r.id), NewerNode: e.findNewerNode(),
-		Witnesses: r.visitWitnesses, HasWitnessMajority: func() bool { return len(r.listMissingWitnesses()) == 0 },
+		HolderReports: r.visitPositionReports, HasSiteMajority: func() bool { return len(r.listUnreportedHolders()) == 0 },
 	}
 }
 
@@ -240,7 +240,7 @@ func (v *voter) endExpiredRound() {
 	// A new holder knows only the configured voters.
 	isConfigured := slices.Contains(r.engine.cluster.GetVoters(r.id), r.engine.self.id)
 	if blockage.Cause == recovery.WitnessesMissing || blockage.Cause == recovery.VoterMissing && !isConfigured {
-		v.contactNodes(r.listMissingWitnesses())
+		v.contactNodes(r.listUnreportedHolders())
 	}
 }
 
@@ -249,7 +249,7 @@ func (v *voter) maySupportCandidate(last storage.Position) bool {
 	return !last.IsBefore(v.requiredPosition)
 }
 
-// hasRequiredEntries reports whether this voter may campaign, and vouch for holders.
+// hasRequiredEntries reports whether this voter may campaign, and verify holders' copies.
 func (v *voter) hasRequiredEntries() bool { return v.maySupportCandidate(v.log.GetLast()) }
 
 // isRecoveryOutdated reports whether no leader has supplied the committed entries that this voter lacked at its start. The

@@ -10,9 +10,9 @@ import (
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
-func (v *voter) stopForConflict(witness topology.NodeID) {
+func (v *voter) stopForConflict(holder topology.NodeID) {
 	v.replica.engine.counters.HistoryConflictCount++
-	v.replica.raiseFence(v.epoch+1, recovery.Blockage{Cause: recovery.HistoryConflict, Node: witness})
+	v.replica.raiseFence(v.epoch+1, recovery.Blockage{Cause: recovery.HistoryConflict, Node: holder})
 }
 
 // hasConflictingCopy reports whether this node's own copy and the committed part of its Raft log are of two histories.

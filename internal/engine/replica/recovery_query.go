@@ -22,16 +22,16 @@ func (r *replica) getLogState() recovery.State {
 func (r *replica) describeLog(nonce uint64) *message.RecoveryAnswer {
 	e := r.engine
 	answer := &message.RecoveryAnswer{Nonce: nonce, Ancestry: r.ancestry, Answer: recovery.Answer{
-		From: e.self.id, State: r.getLogState(), Term: r.Epoch.GetFirstTerm(), Witnessed: r.getWitnessedPosition(),
+		From: e.self.id, State: r.getLogState(), Term: r.Epoch.GetFirstTerm(), HighestCommitted: r.getHighestCommittedPosition(),
 		Generations: r.generations, ConfigurationRank: e.cluster.GetID().Rank, LongestCandidacy: e.getLongestCandidacy(),
 	}}
 	// A copy may be of any age. Copies are a majority only if no node can have a later write.
 	if r.isLogCopied() {
-		if !r.hasEveryWitness() {
+		if !r.hasEveryHolderReport() {
 			answer.State = recovery.Lost
 		}
-		for witness := range r.visitWitnesses { // The querier may lack these reports.
-			answer.Witnessed = storage.GetLaterPosition(answer.Witnessed, witness.Position)
+		for report := range r.visitPositionReports { // The querier may lack these reports.
+			answer.HighestCommitted = storage.GetLaterPosition(answer.HighestCommitted, report.Position)
 		}
 	}
 	switch v := r.voter; {
@@ -40,7 +40,7 @@ func (r *replica) describeLog(nonce uint64) *message.RecoveryAnswer {
 	case v != nil && v.epoch == r.Epoch && v.log.Base.Index != 0:
 		answer.Term, answer.CommitIndex, answer.Last, answer.IsLeader = v.getRecoveryTerm(), v.log.HardState.Commit, v.log.GetLast(), v.leader != nil
 		answer.CommittedVoters, answer.LatestVoters = v.log.GetVoters(answer.CommitIndex), v.log.LatestVoters
-		answer.Witnessed = storage.GetLaterPosition(answer.Witnessed, v.getCommittedPosition())
+		answer.HighestCommitted = storage.GetLaterPosition(answer.HighestCommitted, v.getCommittedPosition())
 	case r.IsLoaded && r.removedAt.IsBefore(r.Log.GetLast()):
 		answer.LatestVoters = r.getVoters()
 	default:

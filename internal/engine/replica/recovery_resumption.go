@@ -39,7 +39,7 @@ func (r *replica) describeCopy() disaster.Copy {
 	configured := e.cluster.GetVoters(r.id)
 	described := disaster.Copy{
 		Range: r.id, Node: e.self.id, ConfigurationRank: e.cluster.GetID().Rank, Epoch: r.Epoch, MinEpoch: r.minEpoch, AcceptedBallot: r.getAcceptedBallot(),
-		Known: r.getWitnessedPosition(), FenceVoterSets: r.getFenceVoterSets(), State: r.getDiskState(), Blockage: r.blockage, NewerNode: e.findNewerNode(),
+		Known: r.getHighestCommittedPosition(), FenceVoterSets: r.getFenceVoterSets(), State: r.getDiskState(), Blockage: r.blockage, NewerNode: e.findNewerNode(),
 		Generation:  recovery.Generation(max(e.clock.reading.SystemTime, 0) / int64(time.Millisecond)),
 		Generations: maps.Clone(r.generations), Proposals: r.proposals, MaxLeasePeriod: e.maxTiming.Period,
 		AcceptorGeneration: recovery.Generation(r.GetOrigin().Generation),
@@ -101,7 +101,7 @@ func (r *replica) getAcceptedBallot() lineage.Ballot {
 
 // getFenceVoterSets returns nil once the copy is in the epoch of the last fence, whose recovery has stopped the earlier ones.
 func (r *replica) getFenceVoterSets() [][]topology.NodeID {
-	if lineage.GetEpoch(r.getWitnessedPosition().Term) >= r.minEpoch {
+	if lineage.GetEpoch(r.getHighestCommittedPosition().Term) >= r.minEpoch {
 		return nil
 	}
 	return slices.Clip(r.fenceVoterSets)

@@ -209,7 +209,7 @@ func (r *replica) appendCommitted(next *rangelog.Entry) {
 	}
 	r.ExtendLog(next, now)
 	if isNewTerm {
-		r.requestVouching()
+		r.requestPrefixVerification()
 	}
 	r.countCommittedBytes(len(next.Data))
 	r.lastProgressAt = now

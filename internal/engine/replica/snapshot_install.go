@@ -99,7 +99,7 @@ func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex
 		return nil
 	}
 	// The copy may have grown since the source compared it, and then by entries of another history.
-	if own := r.getWitnessedPosition(); received.Lineage.LocatePosition(own, position) == lineage.Conflicting &&
+	if own := r.getHighestCommittedPosition(); received.Lineage.LocatePosition(own, position) == lineage.Conflicting &&
 		(afterIndex != 0 || lineage.GetEpoch(own.Term) == r.Epoch) {
 		r.followSource()
 		return nil

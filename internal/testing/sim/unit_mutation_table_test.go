@@ -82,7 +82,7 @@ var unitMutations = map[string][]mutation{
 	"TestPromisesBelongToOneEpoch": {
 		{"r9-promises-survive-epoch", "engine/replica/recovery_epoch.go", "r.promises = lease.PromiseTable{}", "_ = lease.PromiseTable{}"},
 		{"r9-promise-above-released-index", "engine/replica/replica.go", "r.promises.GetReleasedIndex()", "0"},
-		{"r9-promises-survive-new-stream", "engine/replica/recovery_witness.go", "r.promises.ForgetPromisesAfter(lastIndex)", ""},
+		{"r9-promises-survive-new-stream", "engine/replica/recovery_position_report.go", "r.promises.ForgetPromisesAfter(lastIndex)", ""},
 	},
 	"TestGrantCountsOnlyAfterItsRecords": {
 		{"r4-grant-before-view", "core/lease/stream.go", "steps.PublishViews()", "defer steps.PublishViews()"},

@@ -14,5 +14,5 @@ func TestCopyThatCatchesUpWithoutSnapshotIsPrefixVerified(t *testing.T) {
 	l, subscription := holder.getReplica().findLink(holder.engine.getPeer(leader.id)), leader.getReplica().findSubscriber(holder.id)
 	l.IsPrefixVerified, subscription.isPrefixVerified, subscription.isCopyChecked = false, false, true
 	holder.getVoter().campaign(false)
-	c.runUntil("a cover that vouches for the copy", func() bool { return l.IsPrefixVerified })
+	c.runUntil("a cover with IsPrefixVerified", func() bool { return l.IsPrefixVerified })
 }

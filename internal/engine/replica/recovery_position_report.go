@@ -11,10 +11,10 @@ import (
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
-// getWitnessedPosition returns the highest committed position that this node has had in the history of its copy. After a
+// getHighestCommittedPosition returns the highest committed position that this node has had in the history of its copy. After a
 // power loss only the Raft log has the last ones, since the store is synced rarely. That holds for a log of an earlier
 // epoch too: without it, a copy whose writes the later epoch lacks would pass for a prefix of that epoch.
-func (r *replica) getWitnessedPosition() storage.Position {
+func (r *replica) getHighestCommittedPosition() storage.Position {
 	committed := r.Log.GetLast()
 	if v := r.voter; v != nil && v.log.HasPosition(committed) {
 		committed = storage.GetLaterPosition(committed, v.getCommittedPosition())
@@ -27,7 +27,7 @@ func (v *voter) getCommittedPosition() storage.Position {
 }
 
 func (r *replica) writeSubscription(l *link) {
-	position := r.getWitnessedPosition()
+	position := r.getHighestCommittedPosition()
 	term := max(position.Term, r.Acknowledged.Term, r.leaderTerm, r.MinLeasePosition.Term)
 	if v := r.voter; v != nil && !v.isStopped() && r.getLogState() < recovery.Intact {
 		term = max(term, v.getRecoveryTerm()) // Rule R6 needs a leader in this term or a later one, and no voter may have heard of it.
@@ -46,9 +46,9 @@ func (r *replica) reportCopy() {
 	}
 }
 
-// requestVouching reports the copy to the voters that do not vouch for it. It follows each new term of the committed
+// requestPrefixVerification reports the copy to the voters that have not verified it. It follows each new term of the committed
 // log, because a copy that was older than their lineage may have caught up without a snapshot.
-func (r *replica) requestVouching() {
+func (r *replica) requestPrefixVerification() {
 	for index := range r.links {
 		if l := &r.links[index]; l.IsCovering && !l.IsPrefixVerified {
 			r.writeSubscription(l)
@@ -78,8 +78,8 @@ func (r *replica) hasDurablePosition(position storage.Position) bool {
 	return r.hasDurableIndex(position.Index) && r.LocatePosition(position) != lineage.Conflicting
 }
 
-// canVouchFor reports whether the history of the Raft log has the committed position.
-func (v *voter) canVouchFor(position storage.Position) bool {
+// containsHolderPosition reports whether the history of the Raft log has the committed position.
+func (v *voter) containsHolderPosition(position storage.Position) bool {
 	if !v.hasRequiredEntries() {
 		return false
 	}
@@ -143,7 +143,7 @@ func (v *voter) checkCopy(holder *subscriber) {
 	if v.raft == nil {
 		return
 	}
-	if !holder.isPrefixVerified && v.canVouchFor(position) {
+	if !holder.isPrefixVerified && v.containsHolderPosition(position) {
 		v.coverSubscriber(holder)
 	}
 	// A copy that is not contained is reported again once it has caught up.
@@ -155,38 +155,38 @@ func (v *voter) checkCopy(holder *subscriber) {
 	}
 }
 
-func (r *replica) visitWitnesses(yield func(recovery.Witness) bool) {
+func (r *replica) visitPositionReports(yield func(recovery.PositionReport) bool) {
 	for index := range r.subscribers {
-		if holder := &r.subscribers[index]; !yield(recovery.Witness{Node: holder.node, Position: holder.report.Position}) {
+		if holder := &r.subscribers[index]; !yield(recovery.PositionReport{Node: holder.node, Position: holder.report.Position}) {
 			return
 		}
 	}
 }
 
-// isWitness is false for a fenced holder, because a later epoch may serve without its knowledge.
-func (r *replica) isWitness(id topology.NodeID) bool {
+// hasPositionReport is false for a fenced holder, because a later epoch may serve without its knowledge.
+func (r *replica) hasPositionReport(id topology.NodeID) bool {
 	holder := r.findSubscriber(id)
 	return holder != nil && holder.flags&message.IsFencedFlag == 0
 }
 
-// hasEveryWitness reports whether each holder that is no configured voter has reported.
-func (r *replica) hasEveryWitness() bool {
+// hasEveryHolderReport reports whether each holder that is no configured voter has reported.
+func (r *replica) hasEveryHolderReport() bool {
 	cluster := r.engine.cluster
 	isMissing := func(id topology.NodeID) bool {
-		return !slices.Contains(cluster.GetVoters(r.id), id) && !r.isWitness(id)
+		return !slices.Contains(cluster.GetVoters(r.id), id) && !r.hasPositionReport(id)
 	}
 	return !slices.ContainsFunc(cluster.Sites, func(site topology.Site) bool {
 		return slices.ContainsFunc(cluster.GetHolders(site.Name, r.id), isMissing)
 	})
 }
 
-// listMissingWitnesses returns a holder of each non-voter site that has not reported, unless over half of the sites have.
-func (r *replica) listMissingWitnesses() (missing []topology.NodeID) {
+// listUnreportedHolders returns a holder of each non-voter site that has not reported, unless over half of the sites have.
+func (r *replica) listUnreportedHolders() (missing []topology.NodeID) {
 	cluster, siteCount := r.engine.cluster, 0
 	for _, site := range cluster.Sites {
 		if holders := cluster.GetHolders(site.Name, r.id); len(holders) > 0 && !slices.Contains(cluster.GetVoters(r.id), holders[0]) {
 			siteCount++
-			if !slices.ContainsFunc(holders, r.isWitness) {
+			if !slices.ContainsFunc(holders, r.hasPositionReport) {
 				missing = append(missing, holders[0])
 			}
 		}
