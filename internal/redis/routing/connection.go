@@ -59,7 +59,7 @@ func (r *Router) dialNode(ctx context.Context, key poolKey) (*connection, error)
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{Conn: socket, socket: socket}
+	c := &connection{Conn: wrapSocket(socket), socket: socket}
 	stop := context.AfterFunc(ctx, c.closeSocket)
 	if r.options.GetTLSConfig != nil {
 		err = c.startTLS(r.options.GetTLSConfig, key.node.address)
