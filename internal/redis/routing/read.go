@@ -43,7 +43,8 @@ type readState struct {
 	// retryAt delays the next attempt while none is pending.
 	startedAt, lastSentAt, retryAt, checkAt instant
 	triedNodes                              []*node
-	pendingCount                            int // Of attempts.
+	pendingCount                            int   // Of attempts.
+	failedNode                              *node // The last whose attempt has failed, until it gets another.
 	lastFailure                             error
 	replies                                 []byte
 	err                                     error
@@ -111,7 +112,11 @@ func (r *Reader) hedgeRead(read *Read, now instant) time.Duration {
 	if isSilent {
 		last.lateSince.CompareAndSwap(0, int64(now))
 	}
-	if target := r.router.selectNode(read.Slot, read.triedNodes); target != nil && !target.isDown.Load() {
+	target := r.router.selectNode(read.Slot, read.triedNodes)
+	if (target == nil || target.isDown.Load()) && age >= fallbackDelay {
+		target = read.failedNode
+	}
+	if target != nil && !target.isDown.Load() {
 		isDue := slices.Contains(last.site.getHolders(read.Slot), target) || age >= fallbackDelay+2*last.site.getRoundTrip()
 		if last.isDown.Load() || isDue && r.budget.admitHedge(getUrgency(age, delay, isSilent)) {
 			r.statistics.HedgeCount++
@@ -125,7 +130,9 @@ func (r *Reader) hedgeRead(read *Read, now instant) time.Duration {
 
 func (r *Reader) sendAttempt(read *Read, target *node, now, refundUntil instant) {
 	read.triedNodes, read.lastSentAt = append(read.triedNodes, target), now
-	read.pendingCount++
+	if read.pendingCount++; target == read.failedNode {
+		read.failedNode = nil
+	}
 	r.getPool(poolKey{read.Identity, target}).addAttempt(readAttempt{
 		read: read, sequence: read.sequence, commandCount: read.CommandCount, size: len(read.Commands), isSlow: read.IsSlow, refundUntil: refundUntil,
 	}, now)
@@ -138,7 +145,7 @@ func (r *Reader) finishAttempt(a readAttempt, source *node, replies, refusal []b
 		if a.isNeeded() && protocol.ClassifyReply(refusal) == protocol.Overloaded && !r.budget.admitHedge(1) {
 			a.read.postponeRetry(now)
 		}
-		r.failAttempt(a, source.describeFailure(decodeError(refusal)), now)
+		r.failAttempt(a, source, decodeError(refusal), now)
 		return
 	}
 	if source.recordReply(now); !a.isSlow {
@@ -156,14 +163,15 @@ func (r *Reader) finishAttempt(a readAttempt, source *node, replies, refusal []b
 	r.finishRead(a.read, replies, nil)
 }
 
-func (r *Reader) failAttempt(a readAttempt, cause error, now instant) {
+func (r *Reader) failAttempt(a readAttempt, source *node, cause error, now instant) {
+	cause = source.describeFailure(cause)
 	switch read := a.read; {
 	case !a.isNeeded():
 	case isRejection(cause):
 		read.lastFailure = nil
 		r.failRead(read, cause)
 	default:
-		if read.lastFailure, read.pendingCount = cause, read.pendingCount-1; read.pendingCount == 0 {
+		if read.failedNode, read.lastFailure, read.pendingCount = source, cause, read.pendingCount-1; read.pendingCount == 0 {
 			r.advanceRead(read, now)
 		}
 	}

@@ -113,7 +113,7 @@ func (p *readPool) runLink() {
 	r.mutex.Lock()
 	defer r.releaseMutex()
 	if p.dialCount--; err != nil {
-		p.handleDialFailure(p.node.describeFailure(err), readClock())
+		p.handleDialFailure(err, readClock())
 		return
 	}
 	p.links[l] = struct{}{}
@@ -137,7 +137,7 @@ func (p *readPool) handleDialFailure(cause error, now instant) {
 	attempts := p.waitingAttempts
 	p.waitingAttempts = nil
 	for _, a := range attempts {
-		p.reader.failAttempt(a, cause, now)
+		p.reader.failAttempt(a, p.node, cause, now)
 	}
 }
 
@@ -150,7 +150,7 @@ func (p *readPool) removeLink(l *readLink, cause error, now instant) {
 	attempts := l.attempts
 	l.attempts = nil
 	for _, a := range attempts {
-		p.reader.failAttempt(a, p.node.describeFailure(cause), now)
+		p.reader.failAttempt(a, p.node, cause, now)
 	}
 	if len(p.waitingAttempts) > 0 {
 		p.dialIfNeeded(now)

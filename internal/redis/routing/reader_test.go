@@ -190,3 +190,19 @@ func TestBurstOfReadsStartsOneHandshakeAtANearNode(t *testing.T) {
 	defer reader.mutex.Unlock()
 	require.Equal(t, 1, reader.getPool(poolKey{node: reader.router.selectNode(0, nil)}).dialCount)
 }
+
+func TestReadReturnsToARefusingCopyWhileTheOtherIsSilent(t *testing.T) {
+	var hasRefused atomic.Bool
+	reader := startReader(t, routingtest.StartCluster(t, func(request routingtest.Request) string {
+		if request.Node.Name == "a-0" {
+			return routingtest.OmitReply
+		} else if !hasRefused.Swap(true) {
+			return "-TRYAGAIN x\r\n"
+		}
+		return "+OK\r\n"
+	}, "a-0", "a-1"))
+	read, result := newRead("GET k")
+	read.Deadline = time.Now().Add(protocol.AnswerTimeout)
+	reader.StartRead(read)
+	require.Equal(t, readResult{replies: "+OK\r\n"}, <-result)
+}
