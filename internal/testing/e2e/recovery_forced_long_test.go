@@ -26,7 +26,7 @@ func TestRecoveryOfARebootedMajorityWithoutSomeNodes(t *testing.T) {
 		flags        []string
 	}{
 		"two voters":          {world8Voters[:2], "does not answer, and too few other voters", []string{"--assume-no-restore"}},
-		"two non-voter sites": {[]string{"tokyo-0", "johannesburg-0"}, "at most half of the non-voter sites answer", nil},
+		"two non-voter sites": {[]string{"tokyo-0", "johannesburg-0"}, "at most half of the non-voter sites answer", []string{"--absent=tokyo,johannesburg"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startParallelCluster(t, 1)

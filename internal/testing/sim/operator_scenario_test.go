@@ -59,6 +59,13 @@ var operatorScenarios = []scenario{
 		s.crashNodes(2)
 		s.requireWriteWithin(6, 3*s.leasePeriod)
 	}},
+	{"absent-voter-of-three-replaces-a-failed-acceptor", 3, 1, nil, func(s *simulation) {
+		s.recoverWithout(3)
+		s.repeatWrites(1, time.Second)
+		s.crashNodes(1)
+		s.startNodes(3)
+		s.requireWriteWithin(4, 5*s.leasePeriod)
+	}},
 	{"absent-voter-is-removed", 5, 1, nil, func(s *simulation) {
 		s.recoverWithout(4, 5)
 		s.startNodes(4)
