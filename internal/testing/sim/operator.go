@@ -23,8 +23,8 @@ type operator struct {
 	keptNodes []topology.NodeID
 	// destroyedNodes are former members that --destroyed names by their IDs.
 	destroyedNodes []topology.NodeID
-	// assumesPoweredOff is --assume-powered-off.
-	assumesPoweredOff bool
+	// assumesPoweredOff is --assume-powered-off. assumesCurrentFile passes --absent even with knownCluster.
+	assumesPoweredOff, assumesCurrentFile bool
 	// knownCluster, if not nil, replaces the latest configuration.
 	knownCluster *topology.Cluster
 	// unreachable has the nodes whose admin ports do not answer.
@@ -154,7 +154,7 @@ func (o *operator) startCommand() *operator {
 		Nodes: o, Cluster: &declared, LeasePeriod: o.leasePeriod, Mode: o.mode, KeptNodes: o.keptNodes, DrawNonce: o.random.Uint64,
 		AssumesPoweredOff: o.assumesPoweredOff, ReportProgress: func(disaster.Progress) {}, ReportPlans: o.reviewPlans,
 	}
-	if o.knownCluster == nil { // --absent needs the current configuration.
+	if o.knownCluster == nil || o.assumesCurrentFile { // --absent needs the current configuration.
 		coordinator.AbsentNodes = slices.Concat(cluster.BuildSiteLayout().Sites...)
 	}
 	resume, stop := iter.Pull(func(yield func(time.Duration) bool) {

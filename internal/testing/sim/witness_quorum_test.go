@@ -6,10 +6,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/cluster/disaster"
 )
 
 // The membership commands refuse the second replacement, which this script applies directly. The nodes that answer
-// leasekv recover have the same state as if the voters had never changed and node 5 were merely down.
+// leasekv recover have the same state as if the voters had never changed and node 5 were merely down, so a wrong --absent
+// is enough for a split.
 func TestVoterChangesKnownToOnlyHalfOfTheNonVoterSitesCanSplitARange(t *testing.T) {
 	require.NotNil(t, findViolation(t, "stale-read", useSites(3, 2), func(s *simulation) {
 		original := s.cluster
@@ -31,8 +34,10 @@ func TestVoterChangesKnownToOnlyHalfOfTheNonVoterSitesCanSplitARange(t *testing.
 		s.startNodes(4)
 		o := s.newOperator(5, 6, 7)
 		o.knownCluster, s.checksEveryRecovery = original, true
-		o.startCommand().waitUntilDone()
-		t.Log(o.err)
+		o.requireRefusal(disaster.ErrUnconfirmedVoters)
+		o = s.newOperator(5, 6, 7)
+		o.knownCluster, o.assumesCurrentFile = original, true
+		o.requireResumption()
 		s.repeatWrites(6, time.Second)
 		s.runFor(s.leasePeriod)
 	}))
