@@ -142,7 +142,7 @@ func connectNewUser(t *testing.T, flags string) *client.Client {
 }
 
 func TestRestrictedUsersNeedNoSetting(t *testing.T) {
-	for _, flags := range []string{"--keys *:total"} {
+	for _, flags := range []string{"--keys *:total", "--set require_once --set require_deadline"} {
 		c, key := connectNewUser(t, "--role read-write "+flags), createPrefix()+":total"
 		getValue(c.RunWatchedTransaction(t.Context(), []string{key}, func() ([]client.Command, error) {
 			return []client.Command{client.NewIncrement(key, 1)}, nil

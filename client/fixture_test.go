@@ -1,13 +1,16 @@
 package client_test
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,10 +52,35 @@ func runTests(m *testing.M) error {
 
 // startCluster runs the binary that the environment variable NODE_BINARY names, or else that of this source tree.
 func startCluster(directory string) (*devcluster.Cluster, error) {
+	if release := os.Getenv("NODE_BINARY"); release != "" {
+		if err := createCluster(release, directory); err != nil {
+			return nil, err
+		}
+	}
 	return devcluster.Start(context.Background(), devcluster.Options{
 		Executable: cmp.Or(os.Getenv("NODE_BINARY"), executable), Directory: directory, Topology: topologyPath, NodesPerSite: 2, RangeCount: 8, UsesTLS: true,
 		Settings: []string{"copies_per_site=2"},
 	})
+}
+
+// createCluster leaves a stopped cluster in directory, with the file formats of the binary release.
+func createCluster(release, directory string) error {
+	command := exec.Command(release, "dev", "--data-dir", directory, "--topology", topologyPath,
+		"--nodes-per-site=2", "--ranges=8", "--tls", "--base-port=0", "--set=copies_per_site=2")
+	command.Stderr = os.Stderr
+	output, err := command.StdoutPipe()
+	if err == nil {
+		err = command.Start()
+	}
+	if err != nil {
+		return err
+	}
+	for lines := bufio.NewScanner(output); lines.Scan(); {
+		if strings.HasPrefix(lines.Text(), "ready") {
+			err = command.Process.Signal(os.Interrupt)
+		}
+	}
+	return errors.Join(err, command.Wait())
 }
 
 func connectClient(t testing.TB, options client.Options) *client.Client {
