@@ -109,18 +109,15 @@ func (c *initCommand) buildFile() (*config.File, error) {
 	return file, file.ApplySettings(c.Settings)
 }
 
-// chooseCopyCount prefers two copies, which keep a slow node out of its site's read tail. In a site of two nodes each
-// would then store all data and apply every write, which the operator must ask for; see journal/proxy.md.
+// chooseCopyCount prefers two copies, because only a hedge to the second keeps a slow node out of its site's read tail.
+// A site of one node has one copy with either result.
 func (l *siteLayout) chooseCopyCount() int {
-	copyCount := 1
 	for _, hosts := range l.hostsBySite {
-		if len(hosts) == 2 {
-			return 1
-		} else if len(hosts) > 2 {
-			copyCount = 2
+		if len(hosts) >= 2 {
+			return 2
 		}
 	}
-	return copyCount
+	return 1
 }
 
 func (c *initCommand) buildLayout() (*siteLayout, error) {

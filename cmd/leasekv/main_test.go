@@ -69,8 +69,8 @@ func TestFaultClockAcceptsANegativeOffset(t *testing.T) {
 
 func TestInitChoosesCopiesBySiteSize(t *testing.T) {
 	for arguments, expected := range map[string]int{
-		"--nodes-per-site 1": 1, "--nodes-per-site 3": 2, "--nodes-per-site 3 --set copies_per_site=1": 1,
-		"--site a:a:h1,h2,h3 --site b:b:h4": 2, "--site a:a:h1,h2,h3 --site b:b:h4,h5": 1,
+		"--nodes-per-site 1": 1, "--nodes-per-site 2": 2, "--nodes-per-site 3": 2, "--nodes-per-site 3 --set copies_per_site=1": 1,
+		"--site a:a:h1,h2,h3 --site b:b:h4": 2, "--site a:a:h1,h2,h3 --site b:b:h4,h5": 2,
 	} {
 		path := filepath.Join(t.TempDir(), "cluster.toml")
 		require.NoError(t, runArguments(t, append([]string{"init", "--insecure", "--config", path}, strings.Fields(arguments)...)...))
