@@ -16,7 +16,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/admin"
 	"github.com/leasekv/leasekv/internal/cluster/config"
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
@@ -45,7 +45,7 @@ type recoveryRun struct {
 	absentNodes  []topology.NodeID
 	keptNodes    []topology.NodeID
 	report       recoveryReport
-	lastProgress disaster.Progress
+	lastProgress forcedrecovery.Progress
 }
 
 // Run fails unless every range serves.
@@ -81,16 +81,16 @@ func (c *recoverCommand) Run(ctx context.Context, output io.Writer) error {
 	return err
 }
 
-func (c *recoverCommand) getMode() disaster.Mode {
+func (c *recoverCommand) getMode() forcedrecovery.Mode {
 	switch {
 	case c.AcceptsDataLoss:
-		return disaster.AcceptDataLoss
+		return forcedrecovery.AcceptDataLoss
 	case c.AssumesNoRestore:
-		return disaster.ResumeAssumingNoRestore
+		return forcedrecovery.ResumeAssumingNoRestore
 	case c.RequiresLossless:
-		return disaster.ResumeIfLossless
+		return forcedrecovery.ResumeIfLossless
 	default:
-		return disaster.ReportOnly
+		return forcedrecovery.ReportOnly
 	}
 }
 
@@ -115,7 +115,7 @@ func (r *recoveryRun) prepareCluster(configuration *config.Config) error {
 		}
 	}
 	err = r.removeDestroyedNodes(configuration.Cluster)
-	if err != nil || r.getMode() == disaster.ReportOnly {
+	if err != nil || r.getMode() == forcedrecovery.ReportOnly {
 		return err
 	}
 	err = r.client.DistributeCluster()
@@ -177,8 +177,8 @@ func (r *recoveryRun) checkFencing(cluster *topology.Cluster) error {
 	for index := range voterSets {
 		voterSets[index] = cluster.GetVoters(topology.RangeID(index))
 	}
-	fencing := disaster.PlanFencing(cluster, slices.CompactFunc(voterSets, slices.Equal), func(id topology.NodeID) bool { return r.client.Errors[id] == nil })
-	if len(fencing.UnfencedWitnesses) == 0 || r.AssumesPoweredOff || r.getMode() == disaster.ReportOnly {
+	fencing := forcedrecovery.PlanFencing(cluster, slices.CompactFunc(voterSets, slices.Equal), func(id topology.NodeID) bool { return r.client.Errors[id] == nil })
+	if len(fencing.UnfencedWitnesses) == 0 || r.AssumesPoweredOff || r.getMode() == forcedrecovery.ReportOnly {
 		return nil
 	}
 	return fmt.Errorf("nothing was changed: %s", describeUnfencedWitnesses(r.names.listNames(fencing.UnfencedWitnesses)))
@@ -228,14 +228,14 @@ func findRemovedNode(cluster *topology.Cluster, text string) topology.NodeID {
 	return topology.NodeID(id)
 }
 
-func (r *recoveryRun) printProgress(progress disaster.Progress) {
+func (r *recoveryRun) printProgress(progress forcedrecovery.Progress) {
 	if progress != r.lastProgress {
 		r.lastProgress = progress
 		fmt.Fprintf(r.textOutput, "%s: %d of %d ranges\n", progress.Step, progress.DoneCount, progress.RangeCount)
 	}
 }
 
-func (r *recoveryRun) buildReport(plans []disaster.Plan) recoveryReport {
+func (r *recoveryRun) buildReport(plans []forcedrecovery.Plan) recoveryReport {
 	report := buildRecoveryReport(r.client.Cluster, r.names, plans, slices.Collect(maps.Keys(r.client.Errors)))
 	if r.AssumesPoweredOff {
 		report.UnfencedWitnesses = nil
@@ -244,10 +244,10 @@ func (r *recoveryRun) buildReport(plans []disaster.Plan) recoveryReport {
 }
 
 func (r *recoveryRun) recoverRanges(leasePeriod time.Duration) error {
-	coordinator := &disaster.Coordinator{
+	coordinator := &forcedrecovery.Coordinator{
 		Nodes: r.client, Cluster: r.client.Cluster, LeasePeriod: leasePeriod, Mode: r.getMode(), KeptNodes: r.keptNodes, DrawNonce: rand.Uint64,
 		AbsentNodes: r.absentNodes, AssumesPoweredOff: r.AssumesPoweredOff, ReportProgress: r.printProgress,
-		ReportPlans: func(plans []disaster.Plan) {
+		ReportPlans: func(plans []forcedrecovery.Plan) {
 			report := r.buildReport(plans)
 			fmt.Fprint(r.textOutput, report.formatText())
 		},
@@ -261,7 +261,7 @@ func (r *recoveryRun) recoverRanges(leasePeriod time.Duration) error {
 		}
 		return r.explainError(err)
 	}
-	if r.getMode() != disaster.ReportOnly {
+	if r.getMode() != forcedrecovery.ReportOnly {
 		r.waitUntilReady(leasePeriod / 2)
 	}
 	fmt.Fprintf(r.textOutput, "All %d ranges serve; this command resumed %d.\n", r.report.RangeCount, len(result.Resumed))
@@ -276,33 +276,33 @@ func (r *recoveryRun) explainError(err error) error {
 	const noRestoreRemedy = "--if-lossless --assume-no-restore, provided that no voter runs on a snapshot of its disk or machine"
 	blocked := fmt.Sprintf("%d of %d ranges are blocked", r.report.BlockedRangeCount-r.report.ResumedRangeCount, r.report.RangeCount)
 	switch {
-	case errors.Is(err, disaster.ErrBlocked):
+	case errors.Is(err, forcedrecovery.ErrBlocked):
 		flag := "--accept-data-loss"
 		if r.report.LosslessRangeCount == r.report.BlockedRangeCount && len(r.Destroyed) == 0 {
 			flag = "--if-lossless"
-			if slices.ContainsFunc(r.report.Ranges, func(plan disaster.Plan) bool { return plan.AssumesNoRestore }) {
+			if slices.ContainsFunc(r.report.Ranges, func(plan forcedrecovery.Plan) bool { return plan.AssumesNoRestore }) {
 				flag = noRestoreRemedy
 			}
 		}
 		return fmt.Errorf("%s, and nothing was changed; start every node that still has its disk, or resume the ranges with %s", blocked, flag)
-	case errors.Is(err, disaster.ErrMissingNodes), errors.Is(err, disaster.ErrUnconfirmedVoters), errors.Is(err, disaster.ErrUnfencedVoters),
-		errors.Is(err, disaster.ErrConflict), errors.Is(err, disaster.ErrPartitioned):
+	case errors.Is(err, forcedrecovery.ErrMissingNodes), errors.Is(err, forcedrecovery.ErrUnconfirmedVoters), errors.Is(err, forcedrecovery.ErrUnfencedVoters),
+		errors.Is(err, forcedrecovery.ErrConflict), errors.Is(err, forcedrecovery.ErrPartitioned):
 		return fmt.Errorf("%s: %s", blocked, r.report.describeRefusal())
-	case errors.Is(err, disaster.ErrDataLoss):
+	case errors.Is(err, forcedrecovery.ErrDataLoss):
 		return fmt.Errorf("%s, and %w; start every node that still has its disk, or resume the ranges with --accept-data-loss", blocked, err)
-	case errors.Is(err, disaster.ErrTooFewLogs):
+	case errors.Is(err, forcedrecovery.ErrTooFewLogs):
 		return fmt.Errorf("%s, and %w; start every node that still has its disk, or resume the ranges with %s", blocked, err, noRestoreRemedy)
-	case errors.Is(err, disaster.ErrTooFewWitnesses):
+	case errors.Is(err, forcedrecovery.ErrTooFewWitnesses):
 		return fmt.Errorf("%d of %d ranges do not serve, because %w; start or reconnect %s, or remove those that will never run again "+
 			"with --accept-data-loss --destroyed", r.report.PendingRangeCount, r.report.RangeCount, err, formatShortList(r.report.UnreachableNodes))
-	case errors.Is(err, disaster.ErrUnknownMember):
+	case errors.Is(err, forcedrecovery.ErrUnknownMember):
 		return fmt.Errorf("%s, and %w, so later voters may serve them; run the command with the current cluster.toml, "+
 			"or stop the nodes that it lacks permanently and wait for ten lease periods", blocked, err)
-	case errors.Is(err, disaster.ErrOldRelease):
+	case errors.Is(err, forcedrecovery.ErrOldRelease):
 		return fmt.Errorf("%s, and %w; restart every node with this release, and run the command again", blocked, err)
-	case errors.Is(err, disaster.ErrNoData) && len(r.report.UnreachableNodes) > 0:
+	case errors.Is(err, forcedrecovery.ErrNoData) && len(r.report.UnreachableNodes) > 0:
 		return fmt.Errorf("%w; start %s, or if the cluster is new, run leasekv bootstrap", err, formatShortList(r.report.UnreachableNodes))
-	case errors.Is(err, disaster.ErrNoData):
+	case errors.Is(err, forcedrecovery.ErrNoData):
 		return fmt.Errorf("%w, and all nodes answer; create the cluster with leasekv bootstrap", err)
 	default:
 		return suggestRerun(err)
@@ -316,7 +316,7 @@ func (r *recoveryRun) waitUntilReady(interval time.Duration) {
 	for {
 		nodes := admin.QueryNodes(r.client.Context, reachable, r.client.Connector, r.Timeout)
 		nodes = slices.DeleteFunc(nodes, func(node admin.NodeReport) bool { return node.Status == nil })
-		progress, remainingCount := disaster.Progress{Step: "lease the copies at all nodes"}, 0
+		progress, remainingCount := forcedrecovery.Progress{Step: "lease the copies at all nodes"}, 0
 		r.report.UnreadyNodes = nil
 		for _, node := range nodes {
 			state := node.Status

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/lineage"
 )
@@ -33,16 +33,16 @@ type recoveryReport struct {
 	// DroppedEntryCount is the sum over the truncated ranges.
 	DroppedEntryCount uint64 `json:"dropped_entry_count"`
 
-	UnreachableNodes  []string        `json:"unreachable_nodes,omitempty"`
-	MissingNodes      []string        `json:"missing_nodes,omitempty"`      // See disaster.Plan.MissingNodes.
-	UnconfirmedNodes  []string        `json:"unconfirmed_nodes,omitempty"`  // See disaster.Plan.UnconfirmedNodes.
-	UnfencedWitnesses []string        `json:"unfenced_witnesses,omitempty"` // See disaster.Fencing.
-	PartitionedNodes  []string        `json:"partitioned_nodes,omitempty"`  // See disaster.Plan.IsPartitioned.
-	Conflicts         []*blockedGroup `json:"conflicts,omitempty"`          // See disaster.Plan.Conflict.
-	UnreadyNodes      []string        `json:"unready_nodes,omitempty"`
-	Causes            []*blockedGroup `json:"causes,omitempty"`
-	Nodes             []*copySummary  `json:"nodes,omitempty"`
-	Ranges            []disaster.Plan `json:"ranges,omitempty"`
+	UnreachableNodes  []string              `json:"unreachable_nodes,omitempty"`
+	MissingNodes      []string              `json:"missing_nodes,omitempty"`      // See forcedrecovery.Plan.MissingNodes.
+	UnconfirmedNodes  []string              `json:"unconfirmed_nodes,omitempty"`  // See forcedrecovery.Plan.UnconfirmedNodes.
+	UnfencedWitnesses []string              `json:"unfenced_witnesses,omitempty"` // See forcedrecovery.Fencing.
+	PartitionedNodes  []string              `json:"partitioned_nodes,omitempty"`  // See forcedrecovery.Plan.IsPartitioned.
+	Conflicts         []*blockedGroup       `json:"conflicts,omitempty"`          // See forcedrecovery.Plan.Conflict.
+	UnreadyNodes      []string              `json:"unready_nodes,omitempty"`
+	Causes            []*blockedGroup       `json:"causes,omitempty"`
+	Nodes             []*copySummary        `json:"nodes,omitempty"`
+	Ranges            []forcedrecovery.Plan `json:"ranges,omitempty"`
 }
 
 // blockedGroup has the ranges with one cause.
@@ -70,7 +70,7 @@ func listVoterSites(cluster *topology.Cluster) (names []string) {
 	return names
 }
 
-func buildRecoveryReport(cluster *topology.Cluster, names nodeNames, plans []disaster.Plan, unreachable []topology.NodeID) recoveryReport {
+func buildRecoveryReport(cluster *topology.Cluster, names nodeNames, plans []forcedrecovery.Plan, unreachable []topology.NodeID) recoveryReport {
 	r := recoveryReport{
 		ConfigVersion: cluster.Version, VoterSites: listVoterSites(cluster), RangeCount: cluster.RangeCount, BlockedRangeCount: len(plans),
 		UnreachableNodes: names.listNames(unreachable), Nodes: summarizeCopies(names, plans), Ranges: plans,
@@ -112,7 +112,7 @@ func addToGroup(groups []*blockedGroup, cause string, rangeID topology.RangeID) 
 	return groups
 }
 
-func describeConflict(names nodeNames, branches []disaster.Branch) string {
+func describeConflict(names nodeNames, branches []forcedrecovery.Branch) string {
 	descriptions := make([]string, len(branches))
 	for index, branch := range branches {
 		descriptions[index] = fmt.Sprintf("a history of epoch %d at %s", lineage.GetEpoch(branch.Committed.Term), formatShortList(names.listNames(branch.Nodes)))
@@ -121,7 +121,7 @@ func describeConflict(names nodeNames, branches []disaster.Branch) string {
 }
 
 // summarizeCopies returns the sources of the most ranges first.
-func summarizeCopies(names nodeNames, plans []disaster.Plan) (summaries []*copySummary) {
+func summarizeCopies(names nodeNames, plans []forcedrecovery.Plan) (summaries []*copySummary) {
 	summariesByNode := map[topology.NodeID]*copySummary{}
 	for _, plan := range plans {
 		for _, next := range plan.Copies {
@@ -191,16 +191,16 @@ func (r *recoveryReport) describeRefusal() string {
 	switch {
 	case len(r.MissingNodes) > 0:
 		reason := "too few of their voters or copies answer"
-		if slices.ContainsFunc(r.Ranges, func(plan disaster.Plan) bool { return plan.NeedsEveryVoter && len(plan.MissingNodes) > 0 }) {
+		if slices.ContainsFunc(r.Ranges, func(plan forcedrecovery.Plan) bool { return plan.NeedsEveryVoter && len(plan.MissingNodes) > 0 }) {
 			reason = "they have no non-voter site, so a voter that does not answer could later serve the old data"
-		} else if slices.ContainsFunc(r.Ranges, func(plan disaster.Plan) bool { return plan.MayLackVoterChange && len(plan.MissingNodes) > 0 }) {
+		} else if slices.ContainsFunc(r.Ranges, func(plan forcedrecovery.Plan) bool { return plan.MayLackVoterChange && len(plan.MissingNodes) > 0 }) {
 			reason += " with their logs, so the other nodes may still serve them"
 		}
 		return fmt.Sprintf("%s; start %s, with empty disks if necessary, "+
 			"or name those that will never run again with --destroyed (a removed node by its ID), which needs --accept-data-loss", reason, formatShortList(r.MissingNodes))
 	case len(r.UnconfirmedNodes) > 0:
 		return fmt.Sprintf("%v; start %s, or verify that cluster.toml has the current voters and name those nodes or their sites with --absent",
-			disaster.ErrUnconfirmedVoters, formatShortList(r.UnconfirmedNodes))
+			forcedrecovery.ErrUnconfirmedVoters, formatShortList(r.UnconfirmedNodes))
 	case len(r.UnfencedWitnesses) > 0:
 		return describeUnfencedWitnesses(r.UnfencedWitnesses)
 	case len(r.Conflicts) > 0:
@@ -215,7 +215,7 @@ func (r *recoveryReport) describeRefusal() string {
 
 func describeUnfencedWitnesses(names []string) string {
 	return fmt.Sprintf("%v, because this command needs one voter and half of the non-voter sites to stop them; start or reconnect enough of %s, "+
-		"or verify that those voters are powered off and add --assume-powered-off", disaster.ErrUnfencedVoters, formatShortList(names))
+		"or verify that those voters are powered off and add --assume-powered-off", forcedrecovery.ErrUnfencedVoters, formatShortList(names))
 }
 
 // formatRanges joins consecutive IDs, as in "0-3, 7".

@@ -10,7 +10,7 @@ import (
 	"github.com/leasekv/leasekv/internal/admin"
 	"github.com/leasekv/leasekv/internal/admin/status"
 	"github.com/leasekv/leasekv/internal/cluster/config"
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
@@ -23,7 +23,7 @@ func TestDestroyedNodeMustBeSilent(t *testing.T) {
 }
 
 func TestRefusalWithoutNonVoterSitesNamesReasonAndFlag(t *testing.T) {
-	report := recoveryReport{MissingNodes: []string{"tokyo-0"}, Ranges: []disaster.Plan{{MissingNodes: []topology.NodeID{3}, NeedsEveryVoter: true}}}
+	report := recoveryReport{MissingNodes: []string{"tokyo-0"}, Ranges: []forcedrecovery.Plan{{MissingNodes: []topology.NodeID{3}, NeedsEveryVoter: true}}}
 	require.Regexp(t, "no non-voter site.*start tokyo-0.*--destroyed", report.describeRefusal())
 }
 

@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
@@ -42,21 +42,21 @@ func RefuseOlderRecovery(route Route) Route {
 type EncodedCopies []byte
 
 // EncodeCopies returns the reply of CopiesPath and FencesPath.
-func EncodeCopies(copies []disaster.Copy) (EncodedCopies, error) {
+func EncodeCopies(copies []forcedrecovery.Copy) (EncodedCopies, error) {
 	var buffer bytes.Buffer
 	err := gob.NewEncoder(&buffer).Encode(copies)
 	return buffer.Bytes(), err
 }
 
 // DecodeCopies reverses EncodeCopies.
-func (e EncodedCopies) DecodeCopies() (copies []disaster.Copy, err error) {
+func (e EncodedCopies) DecodeCopies() (copies []forcedrecovery.Copy, err error) {
 	err = gob.NewDecoder(bytes.NewReader(e)).Decode(&copies)
 	return copies, err
 }
 
-// RecoveryClient implements disaster.Nodes on the admin ports. One goroutine uses it at a time.
+// RecoveryClient implements forcedrecovery.Nodes on the admin ports. One goroutine uses it at a time.
 type RecoveryClient struct {
-	// Context ends every call, since the methods of disaster.Nodes have none.
+	// Context ends every call, since the methods of forcedrecovery.Nodes have none.
 	Context   context.Context
 	Connector Connector
 	Cluster   *topology.Cluster
@@ -143,8 +143,8 @@ func (c *RecoveryClient) DistributeCluster() error {
 	return nil
 }
 
-func (c *RecoveryClient) collectCopies(method, path string, request any) map[topology.NodeID][]disaster.Copy {
-	return callAllNodes(c, func(node *topology.Node) (copies []disaster.Copy, err error) {
+func (c *RecoveryClient) collectCopies(method, path string, request any) map[topology.NodeID][]forcedrecovery.Copy {
+	return callAllNodes(c, func(node *topology.Node) (copies []forcedrecovery.Copy, err error) {
 		var encoded EncodedCopies
 		err = c.Connector.CallNode(c.Context, node, c.getTimeout(node.ID), method, path, request, &encoded)
 		if err == nil {
@@ -154,18 +154,18 @@ func (c *RecoveryClient) collectCopies(method, path string, request any) map[top
 	})
 }
 
-// ListCopies implements disaster.Nodes.
-func (c *RecoveryClient) ListCopies() map[topology.NodeID][]disaster.Copy {
+// ListCopies implements forcedrecovery.Nodes.
+func (c *RecoveryClient) ListCopies() map[topology.NodeID][]forcedrecovery.Copy {
 	return c.collectCopies(http.MethodGet, CopiesPath, nil)
 }
 
-// StopVoters implements disaster.Nodes.
-func (c *RecoveryClient) StopVoters(fences []disaster.Fence) map[topology.NodeID][]disaster.Copy {
+// StopVoters implements forcedrecovery.Nodes.
+func (c *RecoveryClient) StopVoters(fences []forcedrecovery.Fence) map[topology.NodeID][]forcedrecovery.Copy {
 	return c.collectCopies(http.MethodPost, FencesPath, fences)
 }
 
-// ResumeRanges implements disaster.Nodes.
-func (c *RecoveryClient) ResumeRanges(id topology.NodeID, resumptions []disaster.Resumption) error {
+// ResumeRanges implements forcedrecovery.Nodes.
+func (c *RecoveryClient) ResumeRanges(id topology.NodeID, resumptions []forcedrecovery.Resumption) error {
 	node := c.Cluster.GetNode(id)
 	if node == nil {
 		return fmt.Errorf("no node that answers can resume range %d", resumptions[0].Range)
@@ -177,7 +177,7 @@ func (c *RecoveryClient) ResumeRanges(id topology.NodeID, resumptions []disaster
 	return nil
 }
 
-// Sleep implements disaster.Nodes.
+// Sleep implements forcedrecovery.Nodes.
 func (c *RecoveryClient) Sleep(duration time.Duration) error {
 	select {
 	case <-c.Context.Done():
@@ -186,5 +186,5 @@ func (c *RecoveryClient) Sleep(duration time.Duration) error {
 	return context.Cause(c.Context)
 }
 
-// ReadClock implements disaster.Nodes.
+// ReadClock implements forcedrecovery.Nodes.
 func (c *RecoveryClient) ReadClock() time.Time { return time.Now() }

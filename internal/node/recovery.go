@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/leasekv/leasekv/internal/admin"
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/recovery"
 	"github.com/leasekv/leasekv/internal/engine/replica"
@@ -25,7 +25,7 @@ func (s *server) startRecoveryRoutes() (func() error, error) {
 }
 
 func (s *server) listCopies(ctx context.Context) (admin.EncodedCopies, error) {
-	var copies []disaster.Copy
+	var copies []forcedrecovery.Copy
 	err := s.awaitShards(ctx, func(engine *replica.Engine, done func()) { copies = append(copies, engine.ListCopies()...); done() })
 	if err != nil {
 		return nil, err
@@ -41,7 +41,7 @@ func (s *server) listCopies(ctx context.Context) (admin.EncodedCopies, error) {
 	return admin.EncodeCopies(copies)
 }
 
-func (s *server) stopVoters(ctx context.Context, fences []disaster.Fence) (admin.EncodedCopies, error) {
+func (s *server) stopVoters(ctx context.Context, fences []forcedrecovery.Fence) (admin.EncodedCopies, error) {
 	for _, fence := range fences {
 		if err := fence.Validate(s.GetCluster().RangeCount); err != nil {
 			return nil, err
@@ -54,7 +54,7 @@ func (s *server) stopVoters(ctx context.Context, fences []disaster.Fence) (admin
 	return s.listCopies(ctx)
 }
 
-func (s *server) resumeRanges(ctx context.Context, resumptions []disaster.Resumption) (struct{}, error) {
+func (s *server) resumeRanges(ctx context.Context, resumptions []forcedrecovery.Resumption) (struct{}, error) {
 	for _, order := range resumptions {
 		if err := order.Validate(s.GetCluster().RangeCount); err != nil {
 			return struct{}{}, err

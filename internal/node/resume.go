@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/membership"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
@@ -38,7 +38,7 @@ func (m localMembership) WriteRecord(ctx context.Context, next *membership.Recor
 	return m.server.writeMembership(ctx, next)
 }
 
-func (m localMembership) ListCopies(ctx context.Context, cluster *topology.Cluster) map[topology.NodeID][]disaster.Copy {
+func (m localMembership) ListCopies(ctx context.Context, cluster *topology.Cluster) map[topology.NodeID][]forcedrecovery.Copy {
 	return membership.QueryCopies(ctx, cluster, m.server.getConnector())
 }
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/admin"
 	"github.com/leasekv/leasekv/internal/cluster/config"
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
@@ -72,12 +72,12 @@ func (c *Client) CollectStatuses(ctx context.Context, cluster *topology.Cluster)
 }
 
 // ListCopies implements Nodes.
-func (c *Client) ListCopies(ctx context.Context, cluster *topology.Cluster) map[topology.NodeID][]disaster.Copy {
+func (c *Client) ListCopies(ctx context.Context, cluster *topology.Cluster) map[topology.NodeID][]forcedrecovery.Copy {
 	return QueryCopies(ctx, cluster, c.connector)
 }
 
 // QueryCopies asks each node of cluster once.
-func QueryCopies(ctx context.Context, cluster *topology.Cluster, connector admin.Connector) map[topology.NodeID][]disaster.Copy {
+func QueryCopies(ctx context.Context, cluster *topology.Cluster, connector admin.Connector) map[topology.NodeID][]forcedrecovery.Copy {
 	return (&admin.RecoveryClient{Context: ctx, Connector: connector, Cluster: cluster, Timeout: statusTimeout}).ListCopies()
 }
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/admin"
 	"github.com/leasekv/leasekv/internal/admin/status"
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
@@ -23,7 +23,7 @@ type Nodes interface {
 	WriteRecord(ctx context.Context, record *Record) error
 	CollectStatuses(ctx context.Context, cluster *topology.Cluster) Statuses
 	// ListCopies returns the copies of each node that answers.
-	ListCopies(ctx context.Context, cluster *topology.Cluster) map[topology.NodeID][]disaster.Copy
+	ListCopies(ctx context.Context, cluster *topology.Cluster) map[topology.NodeID][]forcedrecovery.Copy
 	// ReadCluster returns the configuration that node uses.
 	ReadCluster(ctx context.Context, node *topology.Node) (*topology.Cluster, error)
 }
@@ -183,7 +183,7 @@ func (e *execution) beginChange(ctx context.Context, record *Record, statuses St
 		if next.Cluster.GetNode(node.ID) != nil {
 			continue
 		}
-		if rangeID, isFound := disaster.FindRangeWithoutMajority(record.Cluster, e.Nodes.ListCopies(ctx, record.Cluster), node.ID); isFound {
+		if rangeID, isFound := forcedrecovery.FindRangeWithoutMajority(record.Cluster, e.Nodes.ListCopies(ctx, record.Cluster), node.ID); isFound {
 			return nil, fmt.Errorf("range %d has no majority of running voters without %s; %s", rangeID, node.Name, restartAdvice)
 		}
 	}

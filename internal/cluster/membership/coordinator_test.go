@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/admin/status"
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/recovery"
 )
@@ -126,13 +126,13 @@ func (f *fakeNodes) CollectStatuses(_ context.Context, cluster *topology.Cluster
 	return statuses
 }
 
-func (f *fakeNodes) ListCopies(_ context.Context, cluster *topology.Cluster) map[topology.NodeID][]disaster.Copy {
-	copies := map[topology.NodeID][]disaster.Copy{}
+func (f *fakeNodes) ListCopies(_ context.Context, cluster *topology.Cluster) map[topology.NodeID][]forcedrecovery.Copy {
+	copies := map[topology.NodeID][]forcedrecovery.Copy{}
 	for rangeID := range topology.RangeID(cluster.RangeCount) {
 		voters := cluster.GetVoters(rangeID)
 		for _, id := range voters {
 			if !strings.Contains(f.downNames+f.blockedNames, cluster.GetNode(id).Name) {
-				copies[id] = append(copies[id], disaster.Copy{Range: rangeID, Node: id, State: recovery.Running, VoterSets: [][]topology.NodeID{voters}})
+				copies[id] = append(copies[id], forcedrecovery.Copy{Range: rangeID, Node: id, State: recovery.Running, VoterSets: [][]topology.NodeID{voters}})
 			}
 		}
 	}

@@ -3,7 +3,7 @@ package replica
 import (
 	"slices"
 
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/core/lease"
 	"github.com/leasekv/leasekv/internal/core/lineage"
 	"github.com/leasekv/leasekv/internal/core/recovery"
@@ -17,7 +17,7 @@ import (
 type epochState struct {
 	ancestry lineage.Ancestry // Of Epoch.
 	// acceptedFence is the last fence that this process has accepted, until it is a voter in that epoch.
-	acceptedFence      *disaster.Fence
+	acceptedFence      *forcedrecovery.Fence
 	resumption         *resumption
 	hasDivergentHolder bool
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/changestream/changelog"
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/lineage"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
@@ -18,14 +18,14 @@ import (
 
 // resumption is an operator's order to begin an epoch from this copy (rule R8).
 type resumption struct {
-	disaster.Resumption
+	forcedrecovery.Resumption
 	receivedAt clock.Instant
 }
 
 // ListCopies describes each range that this node has, should have, or was told to stop.
-func (e *Engine) ListCopies() []disaster.Copy {
+func (e *Engine) ListCopies() []forcedrecovery.Copy {
 	e.readClock()
-	copies := make([]disaster.Copy, 0, len(e.replicaList))
+	copies := make([]forcedrecovery.Copy, 0, len(e.replicaList))
 	for _, r := range e.replicaList {
 		if r.isPlaced || r.IsLoaded || r.voter != nil || r.minEpoch != 0 {
 			copies = append(copies, r.describeCopy())
@@ -34,10 +34,10 @@ func (e *Engine) ListCopies() []disaster.Copy {
 	return copies
 }
 
-func (r *replica) describeCopy() disaster.Copy {
+func (r *replica) describeCopy() forcedrecovery.Copy {
 	e := r.engine
 	configured := e.cluster.GetVoters(r.id)
-	described := disaster.Copy{
+	described := forcedrecovery.Copy{
 		Range: r.id, Node: e.self.id, ConfigurationRank: e.cluster.GetID().Rank, Epoch: r.Epoch, MinEpoch: r.minEpoch, AcceptedBallot: r.getAcceptedBallot(),
 		Known: r.getHighestCommittedPosition(), FenceVoterSets: r.getFenceVoterSets(), State: r.getDiskState(), Blockage: r.blockage, NewerNode: e.findNewerNode(),
 		Generation:  recovery.Generation(max(e.clock.reading.SystemTime, 0) / int64(time.Millisecond)),
@@ -66,11 +66,11 @@ func (r *replica) describeCopy() disaster.Copy {
 
 // buildHistory returns the history from which an epoch could begin here, and its entries after the visible prefix. They include
 // the uncommitted ones of the Raft log, which other voters may have committed. It is zero if they do not make the stored keys exact.
-func (r *replica) buildHistory() (disaster.History, []*rangelog.Entry) {
+func (r *replica) buildHistory() (forcedrecovery.History, []*rangelog.Entry) {
 	if !r.IsLoaded && r.orphanedPosition.Index == 0 || r.isCopyBeingReplaced() {
-		return disaster.History{}, nil
+		return forcedrecovery.History{}, nil
 	}
-	history := disaster.History{Committed: r.Log.GetLast(), Resumable: r.Log.GetLast(), Lineage: r.Lineage, Ancestry: r.GetOrigin().Ancestry}
+	history := forcedrecovery.History{Committed: r.Log.GetLast(), Resumable: r.Log.GetLast(), Lineage: r.Lineage, Ancestry: r.GetOrigin().Ancestry}
 	if !r.IsLoaded {
 		history = r.getOrphanedHistory()
 	}
@@ -87,7 +87,7 @@ func (r *replica) buildHistory() (disaster.History, []*rangelog.Entry) {
 		}
 	}
 	if last := history.Resumable; last.Index < r.ConsistentFrom.Index || last.Term < r.ConsistentFrom.Term {
-		return disaster.History{}, nil
+		return forcedrecovery.History{}, nil
 	}
 	return history, entries
 }
@@ -108,7 +108,7 @@ func (r *replica) getFenceVoterSets() [][]topology.NodeID {
 }
 
 // acceptFence is the first phase of an epoch. A node accepts one fence for each epoch, and only before that has begun.
-func (r *replica) acceptFence(fence disaster.Fence) {
+func (r *replica) acceptFence(fence forcedrecovery.Fence) {
 	if fence.Epoch <= max(r.Epoch, r.minEpoch) {
 		return
 	}
@@ -121,7 +121,7 @@ func (r *replica) acceptFence(fence disaster.Fence) {
 }
 
 // StopVoters applies the fences, which have passed Validate, and calls done when they are durable.
-func (e *Engine) StopVoters(fences []disaster.Fence, done func()) {
+func (e *Engine) StopVoters(fences []forcedrecovery.Fence, done func()) {
 	e.readClock()
 	for _, fence := range fences {
 		if e.replicas[fence.Range].Load() != nil {
@@ -133,7 +133,7 @@ func (e *Engine) StopVoters(fences []disaster.Fence, done func()) {
 }
 
 // ResumeRanges begins the epochs once the earlier leases have expired. The caller has stopped the earlier voters.
-func (e *Engine) ResumeRanges(resumptions []disaster.Resumption) {
+func (e *Engine) ResumeRanges(resumptions []forcedrecovery.Resumption) {
 	e.readClock()
 	for _, order := range resumptions {
 		if int(order.Range) < len(e.replicas) && e.options.Shard.HasRange(order.Range) {
@@ -166,7 +166,7 @@ func (r *replica) resumeIfDue() (isPending bool) {
 }
 
 // beginEpoch stores entries, and then the state at which the epoch begins. The acceptors fetch that state as any holder does.
-func (r *replica) beginEpoch(order disaster.Resumption, history disaster.History, entries []*rangelog.Entry) {
+func (r *replica) beginEpoch(order forcedrecovery.Resumption, history forcedrecovery.History, entries []*rangelog.Entry) {
 	e, last := r.engine, history.Resumable
 	membership := &rangelog.Membership{Voters: r.acceptedFence.Voters, Origin: rangelog.EpochOrigin{
 		Ancestry: append(slices.Clip(history.Ancestry), order.Ballot), Acceptors: order.Acceptors, Generation: uint64(order.Generation),

@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/core/consensus"
 	"github.com/leasekv/leasekv/internal/core/lineage"
 	"github.com/leasekv/leasekv/internal/storage"
@@ -30,6 +30,6 @@ func (r *replica) isOrphanedCopyAhead(position storage.Position) bool {
 	return v != nil && position.IsBefore(r.orphanedPosition) && (!v.log.HasPosition(position) || !v.log.HasPosition(r.orphanedPosition))
 }
 
-func (r *replica) getOrphanedHistory() disaster.History {
-	return disaster.History{Committed: r.orphanedPosition, Resumable: r.orphanedPosition, Lineage: lineage.Unrelated}
+func (r *replica) getOrphanedHistory() forcedrecovery.History {
+	return forcedrecovery.History{Committed: r.orphanedPosition, Resumable: r.orphanedPosition, Lineage: lineage.Unrelated}
 }

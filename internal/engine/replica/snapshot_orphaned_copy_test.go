@@ -7,23 +7,23 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
-// coordinatedNodes implements disaster.Nodes.
+// coordinatedNodes implements forcedrecovery.Nodes.
 type coordinatedNodes struct{ *testCluster }
 
-func (c coordinatedNodes) ListCopies() map[topology.NodeID][]disaster.Copy {
-	copies := map[topology.NodeID][]disaster.Copy{}
+func (c coordinatedNodes) ListCopies() map[topology.NodeID][]forcedrecovery.Copy {
+	copies := map[topology.NodeID][]forcedrecovery.Copy{}
 	for _, n := range c.nodes {
 		copies[n.id] = n.engine.ListCopies()
 	}
 	return copies
 }
 
-func (c coordinatedNodes) StopVoters(fences []disaster.Fence) map[topology.NodeID][]disaster.Copy {
+func (c coordinatedNodes) StopVoters(fences []forcedrecovery.Fence) map[topology.NodeID][]forcedrecovery.Copy {
 	for _, n := range c.nodes {
 		n.engine.StopVoters(fences, func() {})
 	}
@@ -31,7 +31,7 @@ func (c coordinatedNodes) StopVoters(fences []disaster.Fence) map[topology.NodeI
 	return c.ListCopies()
 }
 
-func (c coordinatedNodes) ResumeRanges(id topology.NodeID, resumptions []disaster.Resumption) error {
+func (c coordinatedNodes) ResumeRanges(id topology.NodeID, resumptions []forcedrecovery.Resumption) error {
 	c.nodes[id-1].engine.ResumeRanges(resumptions)
 	return nil
 }
@@ -44,9 +44,9 @@ func (c coordinatedNodes) Sleep(duration time.Duration) error {
 func (c coordinatedNodes) ReadClock() time.Time { return time.Unix(0, int64(c.now)) }
 
 func (c *testCluster) recoverIfLossless() error {
-	_, err := (&disaster.Coordinator{
-		Nodes: coordinatedNodes{c}, Cluster: c.configuration, LeasePeriod: 2 * time.Second, Mode: disaster.ResumeIfLossless,
-		DrawNonce: c.nodes[0].engine.options.Random.Uint64, ReportProgress: func(disaster.Progress) {}, ReportPlans: func([]disaster.Plan) {},
+	_, err := (&forcedrecovery.Coordinator{
+		Nodes: coordinatedNodes{c}, Cluster: c.configuration, LeasePeriod: 2 * time.Second, Mode: forcedrecovery.ResumeIfLossless,
+		DrawNonce: c.nodes[0].engine.options.Random.Uint64, ReportProgress: func(forcedrecovery.Progress) {}, ReportPlans: func([]forcedrecovery.Plan) {},
 	}).Run()
 	return err
 }
@@ -99,7 +99,7 @@ func TestOrphanedCopyWithPartOfSnapshotIsNotResumed(t *testing.T) {
 		n.restartWithInvalidMetadata()
 	}
 	c.runFor(10 * time.Second)
-	require.ErrorIs(t, c.recoverIfLossless(), disaster.ErrNoData)
+	require.ErrorIs(t, c.recoverIfLossless(), forcedrecovery.ErrNoData)
 }
 
 func TestOrphanedCopyIsNotReplacedByOlderOne(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/cluster/config"
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 )
 
 func TestRecoveryOfARebootedMajorityWithoutSomeNodes(t *testing.T) {
@@ -92,9 +92,9 @@ func TestRecoveryIsRepeatedAfterAnInterruption(t *testing.T) {
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
 	client.Context = ctx
-	coordinator := disaster.Coordinator{
-		Nodes: client, Cluster: configuration.Cluster, LeasePeriod: configuration.LeasePeriod, Mode: disaster.AcceptDataLoss, DrawNonce: rand.Uint64,
-		ReportProgress: func(disaster.Progress) {}, ReportPlans: func([]disaster.Plan) { interrupt() },
+	coordinator := forcedrecovery.Coordinator{
+		Nodes: client, Cluster: configuration.Cluster, LeasePeriod: configuration.LeasePeriod, Mode: forcedrecovery.AcceptDataLoss, DrawNonce: rand.Uint64,
+		ReportProgress: func(forcedrecovery.Progress) {}, ReportPlans: func([]forcedrecovery.Plan) { interrupt() },
 	}
 	_, err = coordinator.Run()
 	require.ErrorIs(t, err, context.Canceled)

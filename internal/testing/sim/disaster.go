@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/lineage"
 	"github.com/leasekv/leasekv/internal/core/recovery"
@@ -172,7 +172,7 @@ func (s *simulation) abandonEpoch(backups []disk) {
 		}
 	}
 	if isVoterAbsent && isRolledBack { // Without a voter, leasekv recover needs logs that look merely rebooted.
-		s.newOperator().requireRefusal(disaster.ErrMissingNodes)
+		s.newOperator().requireRefusal(forcedrecovery.ErrMissingNodes)
 		absent.isRetired, s.linkFaults = false, nil
 		s.startNode(absent)
 	}

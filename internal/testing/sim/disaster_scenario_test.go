@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/network/transport"
 )
@@ -172,7 +172,7 @@ var disasterScenarios = []scenario{
 		s.suspendChecks()
 		s.restoreDisks(backups)
 		for _, p := range s.listProcesses()[:3] { // An interrupted run has used the number of the epoch of node 4.
-			p.callEngine(localSource, func() { p.engine.StopVoters([]disaster.Fence{{Epoch: 1, Voters: nodeIDs{1, 2, 3}}}, func() {}) })
+			p.callEngine(localSource, func() { p.engine.StopVoters([]forcedrecovery.Fence{{Epoch: 1, Voters: nodeIDs{1, 2, 3}}}, func() {}) })
 		}
 		o := s.newOperator(4)
 		o.beforeResumption = s.healLinks
@@ -329,11 +329,11 @@ func (s *simulation) requireBlockage(id topology.NodeID, cause string) {
 }
 
 // resumeRanges runs leasekv recover --accept-data-loss without the unreachable nodes, and requires that it succeeds.
-func (s *simulation) resumeRanges(unreachable ...topology.NodeID) []disaster.Plan {
+func (s *simulation) resumeRanges(unreachable ...topology.NodeID) []forcedrecovery.Plan {
 	return s.newOperator(unreachable...).requireResumption()
 }
 
-func (o *operator) requireResumption() []disaster.Plan {
+func (o *operator) requireResumption() []forcedrecovery.Plan {
 	o.requireNoError(o.startCommand().waitUntilDone().err)
 	if len(o.outcome.Resumed) == 0 {
 		o.failf("not-blocked", "no range needs the operator")
@@ -343,15 +343,15 @@ func (o *operator) requireResumption() []disaster.Plan {
 
 // beginEpochAt fences range 0 at some nodes while it still serves, and resumes it at one of them without delay.
 func (s *simulation) beginEpochAt(id topology.NodeID, fenced ...topology.NodeID) {
-	fence, pendingCount := disaster.Fence{Epoch: 1, Voters: s.cluster.GetVoters(0)}, len(fenced)
+	fence, pendingCount := forcedrecovery.Fence{Epoch: 1, Voters: s.cluster.GetVoters(0)}, len(fenced)
 	for _, fencedID := range fenced {
 		p := s.getNode(fencedID).process
-		p.callEngine(localSource, func() { p.engine.StopVoters([]disaster.Fence{fence}, func() { pendingCount-- }) })
+		p.callEngine(localSource, func() { p.engine.StopVoters([]forcedrecovery.Fence{fence}, func() { pendingCount-- }) })
 	}
 	s.runUntil(func() bool { return pendingCount == 0 })
-	p, order := s.getNode(id).process, disaster.Resumption{Ballot: fence.GetBallot(), Acceptors: fence.Voters, Generation: 1 << 50}
+	p, order := s.getNode(id).process, forcedrecovery.Resumption{Ballot: fence.GetBallot(), Acceptors: fence.Voters, Generation: 1 << 50}
 	for _, fencedID := range fenced {
 		order.MaxLeasePeriod = max(order.MaxLeasePeriod, s.getNode(fencedID).process.engine.ListCopies()[0].MaxLeasePeriod)
 	}
-	p.callEngine(localSource, func() { p.engine.ResumeRanges([]disaster.Resumption{order}) })
+	p.callEngine(localSource, func() { p.engine.ResumeRanges([]forcedrecovery.Resumption{order}) })
 }

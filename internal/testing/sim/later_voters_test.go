@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
@@ -17,7 +17,7 @@ var laterVoterScenarios = []scenario{
 		s.restoreDisks(backups)
 		o := s.newOperator(4, 5, 6, 7)
 		o.knownCluster = original
-		o.requireRefusal(disaster.ErrUnconfirmedVoters)
+		o.requireRefusal(forcedrecovery.ErrUnconfirmedVoters)
 		s.requireWriteWithin(4, s.leasePeriod)
 	}},
 }

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/network/transport"
 )
@@ -49,7 +49,7 @@ var logQuorumScenarios = []scenario{
 		s.startNodes(5)
 		s.runFor(5 * s.leasePeriod)
 		s.checksEveryRecovery = true
-		s.newOperator().requireRefusal(disaster.ErrConflict)
+		s.newOperator().requireRefusal(forcedrecovery.ErrConflict)
 		o := s.newOperator()
 		o.keptNodes = nodeIDs{1}
 		o.requireResumption()

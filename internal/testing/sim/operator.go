@@ -9,17 +9,17 @@ import (
 	"slices"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/lineage"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
-// operator is one run of leasekv recover. It implements disaster.Nodes. The coordinator is a coroutine, so other runs and
+// operator is one run of leasekv recover. It implements forcedrecovery.Nodes. The coordinator is a coroutine, so other runs and
 // faults proceed during each of its requests.
 type operator struct {
 	*simulation
-	mode      disaster.Mode
+	mode      forcedrecovery.Mode
 	keptNodes []topology.NodeID
 	// destroyedNodes are former members that --destroyed names by their IDs.
 	destroyedNodes []topology.NodeID
@@ -40,7 +40,7 @@ type operator struct {
 	// hasStoppedAll is set if every node answered the last call of StopVoters.
 	hasStoppedAll         bool
 	isInterrupted, isDone bool
-	outcome               disaster.Result
+	outcome               forcedrecovery.Result
 	err                   error
 }
 
@@ -67,8 +67,8 @@ func (o *operator) callNode(id topology.NodeID, call func(*process)) {
 }
 
 // collectCopies returns the copies of the nodes at which call has called reply before the timeout.
-func (o *operator) collectCopies(timeout time.Duration, call func(p *process, reply func())) map[topology.NodeID][]disaster.Copy {
-	copies := map[topology.NodeID][]disaster.Copy{}
+func (o *operator) collectCopies(timeout time.Duration, call func(p *process, reply func())) map[topology.NodeID][]forcedrecovery.Copy {
+	copies := map[topology.NodeID][]forcedrecovery.Copy{}
 	for _, member := range cmp.Or(o.knownCluster, o.cluster).Nodes {
 		o.callNode(member.ID, func(p *process) { call(p, func() { copies[member.ID] = p.engine.ListCopies() }) })
 	}
@@ -76,7 +76,7 @@ func (o *operator) collectCopies(timeout time.Duration, call func(p *process, re
 	return maps.Clone(copies)
 }
 
-func (o *operator) ListCopies() map[topology.NodeID][]disaster.Copy {
+func (o *operator) ListCopies() map[topology.NodeID][]forcedrecovery.Copy {
 	return o.collectCopies(time.Millisecond, func(_ *process, reply func()) { reply() })
 }
 
@@ -86,7 +86,7 @@ func (o *operator) drawInterruption() bool {
 	return o.isInterrupted
 }
 
-func (o *operator) StopVoters(fences []disaster.Fence) map[topology.NodeID][]disaster.Copy {
+func (o *operator) StopVoters(fences []forcedrecovery.Fence) map[topology.NodeID][]forcedrecovery.Copy {
 	if o.beforeFences != nil {
 		o.beforeFences()
 	}
@@ -101,7 +101,7 @@ func (o *operator) StopVoters(fences []disaster.Fence) map[topology.NodeID][]dis
 	return copies
 }
 
-func (o *operator) ResumeRanges(id topology.NodeID, resumptions []disaster.Resumption) error {
+func (o *operator) ResumeRanges(id topology.NodeID, resumptions []forcedrecovery.Resumption) error {
 	if o.drawInterruption() || o.getNode(id).process == nil {
 		return fmt.Errorf("the request to node %d has failed", id)
 	}
@@ -128,12 +128,12 @@ func (o *operator) Sleep(duration time.Duration) error {
 func (o *operator) ReadClock() time.Time { return time.Unix(0, int64(o.now)) }
 
 // reviewPlans continues the checks unless a write may be missing, so a plan that claims to be lossless is held to it.
-func (o *operator) reviewPlans(plans []disaster.Plan) {
+func (o *operator) reviewPlans(plans []forcedrecovery.Plan) {
 	if len(plans) == 0 {
 		return
 	}
 	o.tracef("an operator has the plans %+v", plans)
-	isLossless := !slices.ContainsFunc(plans, func(plan disaster.Plan) bool { return !plan.IsLossless })
+	isLossless := !slices.ContainsFunc(plans, func(plan forcedrecovery.Plan) bool { return !plan.IsLossless })
 	hasLostDisk := len(o.selectNodes(func(n *node) bool { return n.hasLostData })) > 0
 	if !o.checksEveryRecovery && (o.hasLostWrites || hasLostDisk && (!isLossless || !o.hasStoppedAll) || o.isReplacingVoter && !isLossless) {
 		o.suspendChecks()
@@ -150,9 +150,9 @@ func (o *operator) startCommand() *operator {
 	cluster := cmp.Or(o.knownCluster, o.cluster)
 	declared := *cluster
 	declared.DestroyedNodeIDs = o.destroyedNodes
-	coordinator := &disaster.Coordinator{
+	coordinator := &forcedrecovery.Coordinator{
 		Nodes: o, Cluster: &declared, LeasePeriod: o.leasePeriod, Mode: o.mode, KeptNodes: o.keptNodes, DrawNonce: o.random.Uint64,
-		AssumesPoweredOff: o.assumesPoweredOff, ReportProgress: func(disaster.Progress) {}, ReportPlans: o.reviewPlans,
+		AssumesPoweredOff: o.assumesPoweredOff, ReportProgress: func(forcedrecovery.Progress) {}, ReportPlans: o.reviewPlans,
 	}
 	if o.knownCluster == nil || o.assumesCurrentFile { // --absent needs the current configuration.
 		coordinator.AbsentNodes = slices.Concat(cluster.BuildSiteLayout().Sites...)
@@ -193,7 +193,7 @@ func (s *simulation) stopOperators() {
 
 // newOperator returns a run with --accept-data-loss.
 func (s *simulation) newOperator(unreachable ...topology.NodeID) *operator {
-	return &operator{simulation: s, mode: disaster.AcceptDataLoss, unreachable: unreachable}
+	return &operator{simulation: s, mode: forcedrecovery.AcceptDataLoss, unreachable: unreachable}
 }
 
 // declareRemovedNodes adds --destroyed for the nodes that have left the configuration.
@@ -209,7 +209,7 @@ func (o *operator) declareRemovedNodes() *operator {
 // recoverRanges runs the command, and again with --keep if it asks for that. It keeps the history that served last, if that is known.
 func (s *simulation) recoverRanges() {
 	first := s.newOperator().declareRemovedNodes().startCommand().waitUntilDone()
-	if !errors.Is(first.err, disaster.ErrConflict) {
+	if !errors.Is(first.err, forcedrecovery.ErrConflict) {
 		return
 	}
 	s.result.Counts["operator's choice"]++
@@ -232,7 +232,7 @@ func (s *simulation) startRandomOperator(isUnreachable map[*node]bool) *operator
 	for _, n := range s.selectNodes(func(n *node) bool { return isUnreachable[n] }) {
 		o.unreachable = append(o.unreachable, n.id)
 	}
-	o.mode = drawElement(s.random, disaster.AcceptDataLoss, disaster.AcceptDataLoss, disaster.AcceptDataLoss, disaster.ResumeAssumingNoRestore)
+	o.mode = drawElement(s.random, forcedrecovery.AcceptDataLoss, forcedrecovery.AcceptDataLoss, forcedrecovery.AcceptDataLoss, forcedrecovery.ResumeAssumingNoRestore)
 	o.maxDelay, o.interruptionChance = drawElement(s.random, 0, s.leasePeriod/10, s.leasePeriod), drawElement(s.random, 0, 0, 0.1)
 	if s.drawChance(0.3) {
 		s.schedule(s.drawDuration(3*s.leasePeriod, 8*s.leasePeriod), func() { o.isInterrupted = true })

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/lineage"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
@@ -26,7 +26,7 @@ var operatorScenarios = []scenario{
 	}},
 	{"emptied-acceptor-allows-no-second-recovery", 5, 2, nil, func(s *simulation) {
 		moveAcceptorToOtherSide(s, newDisk(s.cluster))
-		s.newOperator(1, 2, 7).requireRefusal(disaster.ErrMissingNodes)
+		s.newOperator(1, 2, 7).requireRefusal(forcedrecovery.ErrMissingNodes)
 		s.restartChecks()
 	}},
 	{"two-operators-plan-one-epoch", 5, 2, nil, func(s *simulation) {
@@ -108,7 +108,7 @@ var operatorScenarios = []scenario{
 		s.applyConfiguration(sites, s.cluster.Nodes)
 		s.resumeRanges(3)
 		s.applyConfiguration(original, s.cluster.Nodes)
-		s.newOperator(1, 4).requireRefusal(disaster.ErrMissingNodes)
+		s.newOperator(1, 4).requireRefusal(forcedrecovery.ErrMissingNodes)
 	}},
 	{"operator-keeps-history-of-one-holder", 1, 3, nil, func(s *simulation) {
 		backup := s.backUpDisk(1)
@@ -146,7 +146,7 @@ var operatorScenarios = []scenario{
 		s.healLinks()
 		s.runFor(5 * s.leasePeriod)
 		s.checksEveryRecovery = true
-		s.newOperator().requireRefusal(disaster.ErrConflict)
+		s.newOperator().requireRefusal(forcedrecovery.ErrConflict)
 		o := s.newOperator()
 		o.keptNodes = nodeIDs{1}
 		o.requireResumption()
@@ -177,9 +177,9 @@ var operatorScenarios = []scenario{
 		s.retireNode(3)
 		s.rebootNodes(1, 2)
 		s.checksEveryRecovery = true
-		s.newOperator().requireRefusal(disaster.ErrMissingNodes)
+		s.newOperator().requireRefusal(forcedrecovery.ErrMissingNodes)
 		s.applyConfiguration(s.cluster.Sites[:2], s.cluster.Nodes[:2])
-		s.newOperator().requireRefusal(disaster.ErrMissingNodes)
+		s.newOperator().requireRefusal(forcedrecovery.ErrMissingNodes)
 		s.newOperator().declareRemovedNodes().requireResumption()
 		s.isOperatorOnCall = false
 	}},
@@ -189,7 +189,7 @@ var operatorScenarios = []scenario{
 		sites, nodes := slices.Clone(s.cluster.Sites), slices.Clone(s.cluster.Nodes)
 		sites[0].IsVoter, sites[3].IsVoter, nodes[1] = false, true, s.createNode(nodes[1].Site)
 		s.configureCluster(sites, nodes)
-		s.newOperator(1, 2).requireRefusal(disaster.ErrMissingNodes)
+		s.newOperator(1, 2).requireRefusal(forcedrecovery.ErrMissingNodes)
 		s.requireWriteWithin(1, s.leasePeriod)
 		s.retireNode(2)
 	}},
@@ -199,12 +199,12 @@ var operatorScenarios = []scenario{
 		s.crashNodes(3)
 		s.rebootNodes(1, 2)
 		first := s.newOperator()
-		first.mode, first.beforeResumption = disaster.ResumeAssumingNoRestore, func() { s.restartNode(s.getNode(2), 0) }
+		first.mode, first.beforeResumption = forcedrecovery.ResumeAssumingNoRestore, func() { s.restartNode(s.getNode(2), 0) }
 		first.startCommand()
 		s.runFor(10 * s.leasePeriod)
 		first.isInterrupted = true
 		second := s.newOperator()
-		second.mode = disaster.ResumeAssumingNoRestore
+		second.mode = forcedrecovery.ResumeAssumingNoRestore
 		second.requireResumption()
 		s.isOperatorOnCall = false
 	}},
@@ -221,13 +221,15 @@ var operatorScenarios = []scenario{
 		s.crashNodes(3)
 		s.restoreDisk(2, newDisk(s.cluster))
 		o := s.newOperator()
-		o.mode = disaster.ResumeIfLossless
-		o.requireRefusal(disaster.ErrDataLoss)
+		o.mode = forcedrecovery.ResumeIfLossless
+		o.requireRefusal(forcedrecovery.ErrDataLoss)
 		s.isOperatorOnCall = false // Without a fence, the range resumes when node 3 starts.
 	}},
 	{"fence-at-one-non-voter-stops-nothing", 3, 1, nil, func(s *simulation) {
 		p := s.getNode(4).process
-		p.callEngine(localSource, func() { p.engine.StopVoters([]disaster.Fence{{Epoch: 1, Voters: s.cluster.GetVoters(0)}}, func() {}) })
+		p.callEngine(localSource, func() {
+			p.engine.StopVoters([]forcedrecovery.Fence{{Epoch: 1, Voters: s.cluster.GetVoters(0)}}, func() {})
+		})
 		if o := s.newOperator().startCommand().waitUntilDone(); o.err != nil || s.hasOperatorActed {
 			s.failf("wrong-plan", "the command has stopped a range that serves, or has failed with %v", o.err)
 		}
@@ -310,7 +312,7 @@ func forgetVoterMove(s *simulation, stale, voters nodeIDs, emptied ...topology.N
 	}
 	o := s.newOperator(serving...)
 	o.knownCluster = original
-	o.requireRefusal(disaster.ErrMissingNodes)
+	o.requireRefusal(forcedrecovery.ErrMissingNodes)
 	s.requireWriteWithin(4, s.leasePeriod)
 }
 
@@ -322,8 +324,8 @@ func recoverWithFormerHost(s *simulation, prepareDisk func(disk) disk) {
 	s.crashNodes(1)
 	s.restoreDisk(2, prepareDisk(formerHost))
 	o := s.newOperator()
-	o.mode = disaster.ResumeIfLossless
-	o.requireRefusal(disaster.ErrDataLoss)
+	o.mode = forcedrecovery.ResumeIfLossless
+	o.requireRefusal(forcedrecovery.ErrDataLoss)
 	s.isOperatorOnCall = false
 }
 
@@ -334,7 +336,7 @@ func (s *simulation) recoverWithout(absent ...topology.NodeID) {
 	s.crashNodes(absent...)
 	s.rebootNodes(slices.DeleteFunc(slices.Clone(s.cluster.GetVoters(0)), func(id topology.NodeID) bool { return slices.Contains(absent, id) })...)
 	o := s.newOperator()
-	o.mode = disaster.ResumeAssumingNoRestore
+	o.mode = forcedrecovery.ResumeAssumingNoRestore
 	o.requireResumption()
 	s.isOperatorOnCall = false
 }
@@ -359,7 +361,7 @@ func returnAcceptorToOldEpoch(s *simulation, spareDisk disk) {
 	err := s.newOperator(3, 4).startCommand().waitUntilDone().err
 	if err == nil {
 		s.repeatWrites(1, time.Second)
-	} else if !errors.Is(err, disaster.ErrMissingNodes) {
+	} else if !errors.Is(err, forcedrecovery.ErrMissingNodes) {
 		s.requireNoError(err)
 	}
 	s.healLinks()

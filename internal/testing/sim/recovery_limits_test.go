@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/storage"
@@ -53,7 +53,7 @@ func TestSnapshotOfAVoterMachineMustBeDeclared(t *testing.T) {
 }
 
 // recoverAfterDiskSnapshot restores voter 2 to a disk without the last writes, which only unreachable nodes still have.
-func recoverAfterDiskSnapshot(s *simulation, mode disaster.Mode) error {
+func recoverAfterDiskSnapshot(s *simulation, mode forcedrecovery.Mode) error {
 	s.isolateNode(4)
 	s.restoreDisk(2, s.writeOnlyToRaftLogs(5).cloneDisk())
 	o := s.newOperator()
@@ -66,13 +66,13 @@ func recoverAfterDiskSnapshot(s *simulation, mode disaster.Mode) error {
 
 func TestLosslessRecoveryLosesNoWriteAfterASnapshotOfADisk(t *testing.T) {
 	assert.Nil(t, findViolation(t, "not-linearizable", useSites(3, 1), func(s *simulation) {
-		assert.ErrorIs(t, recoverAfterDiskSnapshot(s, disaster.ResumeIfLossless), disaster.ErrTooFewLogs)
+		assert.ErrorIs(t, recoverAfterDiskSnapshot(s, forcedrecovery.ResumeIfLossless), forcedrecovery.ErrTooFewLogs)
 	}))
 }
 
 func TestFalseAssumptionOfNoRestoreLosesWrites(t *testing.T) {
 	assert.NotNil(t, findViolation(t, "not-linearizable", useSites(3, 1), func(s *simulation) {
-		t.Log(recoverAfterDiskSnapshot(s, disaster.ResumeAssumingNoRestore))
+		t.Log(recoverAfterDiskSnapshot(s, forcedrecovery.ResumeAssumingNoRestore))
 	}))
 }
 
@@ -168,7 +168,7 @@ func TestRecoveryNeedsBothSilentVotersBesideAnEmptyOne(t *testing.T) {
 		s.restoreDisk(3, newDisk(original))
 		o := s.newOperator(1, 2, 7)
 		o.knownCluster = original
-		o.requireRefusal(disaster.ErrMissingNodes)
+		o.requireRefusal(forcedrecovery.ErrMissingNodes)
 		assert.Equal(t, []topology.NodeID{1, 2}, o.outcome.Blocked[0].MissingNodes)
 		s.requireWriteWithin(1, s.leasePeriod)
 		s.retireNode(4)
@@ -240,7 +240,7 @@ func TestRecoveryOfASoleVoterNeedsEveryNodeThatMayHaveItsRole(t *testing.T) {
 		s.startNodes(3, 4)
 		o := s.newOperator(2)
 		o.knownCluster = original
-		o.requireRefusal(disaster.ErrMissingNodes)
+		o.requireRefusal(forcedrecovery.ErrMissingNodes)
 		assert.Equal(t, []topology.NodeID{2}, o.outcome.Blocked[0].MissingNodes)
 		s.requireWriteWithin(2, s.leasePeriod)
 		s.keepsOldFiles = false

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/recovery"
 	"github.com/leasekv/leasekv/internal/engine/replica"
@@ -162,7 +162,9 @@ var restoreScenarios = []scenario{
 		// A recovery may have fenced node 2 on another host, and begun an epoch that node 4 has not heard of.
 		s.crashNodes(1)
 		holder := s.getNode(4).process
-		holder.callEngine(localSource, func() { holder.engine.StopVoters([]disaster.Fence{{Epoch: 1, Voters: nodeIDs{1, 2, 3}}}, func() {}) })
+		holder.callEngine(localSource, func() {
+			holder.engine.StopVoters([]forcedrecovery.Fence{{Epoch: 1, Voters: nodeIDs{1, 2, 3}}}, func() {})
+		})
 		s.restartNode(s.getNode(2), 0)
 		s.requireBlockage(3, "voter node-1 does not answer")
 	}},

@@ -6,7 +6,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/admin/status"
 	"github.com/leasekv/leasekv/internal/base/clock"
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	clustersettings "github.com/leasekv/leasekv/internal/cluster/settings"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/callqueue"
@@ -80,7 +80,7 @@ func (s *engineSet) GetStatus() status.Protocol {
 	return status.MergeShards(shards)
 }
 
-func (s *engineSet) ListCopies() (copies []disaster.Copy) {
+func (s *engineSet) ListCopies() (copies []forcedrecovery.Copy) {
 	s.callShards(func(engine *replica.Engine) { copies = slices.Concat(copies, engine.ListCopies()) })
 	return copies
 }
@@ -93,11 +93,11 @@ func (s *engineSet) Drain() bool {
 
 func (s *engineSet) Bootstrap(done func()) { s.awaitShards((*replica.Engine).Bootstrap, done) }
 
-func (s *engineSet) StopVoters(fences []disaster.Fence, done func()) {
+func (s *engineSet) StopVoters(fences []forcedrecovery.Fence, done func()) {
 	s.awaitShards(func(engine *replica.Engine, done func()) { engine.StopVoters(fences, done) }, done)
 }
 
-func (s *engineSet) ResumeRanges(resumptions []disaster.Resumption) {
+func (s *engineSet) ResumeRanges(resumptions []forcedrecovery.Resumption) {
 	s.callShards(func(engine *replica.Engine) { engine.ResumeRanges(resumptions) })
 }
 

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/network/transport"
 )
@@ -61,7 +61,7 @@ var witnessLeaseScenarios = []scenario{
 	{"destroyed-sites-still-count", 3, 4, nil, func(s *simulation) {
 		s.partitionNodes(1, 2, 4, 5, 6)
 		s.declareDestroyed(4, 5)
-		s.declareDestroyed(1, 2, 6).requireRefusal(disaster.ErrUnfencedVoters)
+		s.declareDestroyed(1, 2, 6).requireRefusal(forcedrecovery.ErrUnfencedVoters)
 		s.requireWriteWithin(1, s.leasePeriod)
 		s.retireRemovedNodes()
 		o := s.newOperator().declareRemovedNodes()
@@ -72,7 +72,7 @@ var witnessLeaseScenarios = []scenario{
 		s.crashNodes(3)
 		for _, n := range s.nodes[3:5] {
 			p := n.process
-			p.callEngine(localSource, func() { p.engine.StopVoters([]disaster.Fence{{Epoch: 1, Voters: nodeIDs{1, 2, 3}}}, func() {}) })
+			p.callEngine(localSource, func() { p.engine.StopVoters([]forcedrecovery.Fence{{Epoch: 1, Voters: nodeIDs{1, 2, 3}}}, func() {}) })
 		}
 		s.runFor(s.leasePeriod / 10)
 		s.rebootNodes(4, 5)
@@ -102,7 +102,7 @@ var witnessLeaseScenarios = []scenario{
 	{"removal-of-sites-restores-witness-lease", 3, 4, nil, func(s *simulation) {
 		s.crashNodes(3, 6, 7)
 		s.runFor(3 * s.leasePeriod)
-		s.newOperator().requireRefusal(disaster.ErrTooFewWitnesses)
+		s.newOperator().requireRefusal(forcedrecovery.ErrTooFewWitnesses)
 		o := s.declareDestroyed(3, 6, 7)
 		s.retireRemovedNodes()
 		s.requireNoError(o.startCommand().waitUntilDone().err)
@@ -190,7 +190,7 @@ func (s *simulation) runRandomFalseDestruction() {
 	s.partitionNodes(side...)
 	o := s.declareDestroyed(side...)
 	if voterCount == s.voterSiteCount || 2*siteCount > len(s.nodes)-s.voterSiteCount {
-		o.requireRefusal(disaster.ErrUnfencedVoters)
+		o.requireRefusal(forcedrecovery.ErrUnfencedVoters)
 		s.requireWriteWithin(side[0], 2*s.leasePeriod)
 		return
 	}

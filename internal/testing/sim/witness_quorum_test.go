@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 )
 
 // The membership commands refuse the second replacement, which this script applies directly. The nodes that answer
@@ -34,7 +34,7 @@ func TestVoterChangesKnownToOnlyHalfOfTheNonVoterSitesCanSplitARange(t *testing.
 		s.startNodes(4)
 		o := s.newOperator(5, 6, 7)
 		o.knownCluster, s.checksEveryRecovery = original, true
-		o.requireRefusal(disaster.ErrUnconfirmedVoters)
+		o.requireRefusal(forcedrecovery.ErrUnconfirmedVoters)
 		o = s.newOperator(5, 6, 7)
 		o.knownCluster, o.assumesCurrentFile = original, true
 		o.requireResumption()

@@ -1,6 +1,6 @@
-// Package disaster implements leasekv recover: it finds the ranges that cannot recover by themselves, stops their
+// Package forcedrecovery implements leasekv recover: it finds the ranges that cannot recover by themselves, stops their
 // voters, and resumes each from its best copy at any site, in a new epoch (rule R8).
-package disaster
+package forcedrecovery
 
 import (
 	"fmt"

@@ -1,4 +1,4 @@
-package disaster
+package forcedrecovery
 
 import (
 	"errors"
@@ -48,7 +48,7 @@ const (
 	maxStopAttempts = 5
 )
 
-// Coordinator runs one disaster recovery. If it fails or is interrupted at any step, another run completes the job.
+// Coordinator runs one forced recovery. If it fails or is interrupted at any step, another run completes the job.
 // Several may run at once.
 type Coordinator struct {
 	Nodes Nodes

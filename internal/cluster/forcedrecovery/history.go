@@ -1,4 +1,4 @@
-package disaster
+package forcedrecovery
 
 import (
 	"slices"
