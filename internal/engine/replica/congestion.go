@@ -115,7 +115,7 @@ func (e *Engine) summarizeLoad() (load loadSummary) {
 			s.lastUnsaturatedAt = e.clock.now
 		}
 		load.holders.addNode(s)
-		if p.linkCount > 0 {
+		if p.subscribedRangeCount > 0 {
 			load.voters.addNode(s)
 			if p != e.self && p.hasQueuedWrites {
 				load.queueingLeaderCount++
@@ -124,7 +124,7 @@ func (e *Engine) summarizeLoad() (load loadSummary) {
 				load.lateVoterCount++
 			}
 		}
-		if s.isGranted && (p.linkCount == 0 || p.health < impaired && !p.isCatchingUp) || p == e.self {
+		if s.isGranted && (p.subscribedRangeCount == 0 || p.health < impaired && !p.isCatchingUp) || p == e.self {
 			load.hasOverloadedNode = load.hasOverloadedNode || e.clock.now.Sub(s.lastUnsaturatedAt) > overloadTimeout
 			load.transitDelays = append(load.transitDelays, s.transitDelay)
 		}
@@ -227,7 +227,7 @@ func (e *Engine) updateCongestion() {
 	e.leadership.admission.Update(e.clock.now, policy.Feedback{
 		Congestion: e.congestionMonitor.congestion, TransitCongestion: e.getTransitCongestion(), HasDelayedReads: e.options.HasDelayedReads,
 		Utilization: max(load.holders.getMeanUtilization(), load.voters.getMeanUtilization()), AppendedCost: e.congestionMonitor.appendedCost,
-		RangeShare:  float64(e.leadership.leaderCount) / float64(max(e.self.linkCount, e.leadership.leaderCount, 1)),
+		RangeShare:  float64(e.leadership.leaderCount) / float64(max(e.self.subscribedRangeCount, e.leadership.leaderCount, 1)),
 		CommitDelay: e.leases.maxRoundTrip + 2*e.logWriter.lastLogWriteDuration,
 		LeaderCount: load.voters.count, QueueingLeaderCount: load.queueingLeaderCount, Delay: e.grants.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),
 	})
@@ -254,7 +254,7 @@ func (e *Engine) updateFlushInterval() {
 	}
 	level := e.congestionMonitor.batchingLevel
 	for _, p := range e.peerList {
-		if p.linkCount > 0 && p.isLive {
+		if p.subscribedRangeCount > 0 && p.isLive {
 			level = max(level, p.batchingLevel)
 		}
 	}
@@ -266,8 +266,8 @@ func (e *Engine) updateFlushInterval() {
 func (e *Engine) isOnlySaturatedVoter() bool {
 	followsPause := e.healthMonitor.lastStallAt != 0 && e.clock.now.Sub(e.healthMonitor.lastStallAt) < e.timing.Period/2
 	hasStandingQueue := e.congestionMonitor.isCongested && e.congestionMonitor.load.Last.QueueDelay > e.timing.GetSilenceTimeout()*3/2 && !followsPause
-	return hasStandingQueue && e.self.linkCount > 0 && e.leases.linkedVoterCount > 1 && !e.isOverloadRecent() &&
+	return hasStandingQueue && e.self.subscribedRangeCount > 0 && e.leases.subscribedVoterCount > 1 && !e.isOverloadRecent() &&
 		!slices.ContainsFunc(e.peerList, func(p *peer) bool {
-			return p != e.self && p.linkCount > 0 && p.isLive && (p.isCongested || e.isDelayed(p))
+			return p != e.self && p.subscribedRangeCount > 0 && p.isLive && (p.isCongested || e.isDelayed(p))
 		})
 }

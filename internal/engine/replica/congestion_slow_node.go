@@ -58,8 +58,8 @@ func (e *Engine) getMedianPauseTotal(isCounted func(*peer) bool) (median time.Du
 
 func (e *Engine) updateSlowVoter() {
 	wasSlow := e.slowNode.isSlowVoter
-	if e.slowNode.isSlowVoter = false; e.slowNode.pauses.Level >= policy.RepeatedPauses && e.self.linkCount > 0 {
-		median, _ := e.getMedianPauseTotal(func(p *peer) bool { return p.linkCount > 0 })
+	if e.slowNode.isSlowVoter = false; e.slowNode.pauses.Level >= policy.RepeatedPauses && e.self.subscribedRangeCount > 0 {
+		median, _ := e.getMedianPauseTotal(func(p *peer) bool { return p.subscribedRangeCount > 0 })
 		e.slowNode.isSlowVoter = e.slowNode.pauses.IsOutlier(median, wasSlow)
 	}
 }

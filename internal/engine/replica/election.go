@@ -251,8 +251,8 @@ func (v *voter) sendReports() {
 		Term: v.getTerm(), Health: uint8(v.getCandidateHealth()), ReachesLeader: v.reachesLeader(),
 		Last: storage.GetLaterPosition(v.log.GetLast(), v.requiredPosition), // No shorter log may count on this vote.
 	}
-	for index := range r.links {
-		if p := r.links[index].peer; p != r.engine.self && p.isLive {
+	for index := range r.voterSubscriptions {
+		if p := r.voterSubscriptions[index].peer; p != r.engine.self && p.isLive {
 			r.sendVoterRecord(p, report)
 		}
 	}

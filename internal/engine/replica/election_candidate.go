@@ -124,7 +124,7 @@ func (v *voter) campaign(hasLongerLog bool) {
 func (v *voter) isDisruptive(p *peer, last storage.Position) bool {
 	r, e := v.replica, v.replica.engine
 	if !p.isLive {
-		return p.linkCount > 0 && (v.hasWorkingLeader() || v.hasUsableMajority())
+		return p.subscribedRangeCount > 0 && (v.hasWorkingLeader() || v.hasUsableMajority())
 	}
 	if p.returnedAt <= v.termStartedAt || e.clock.now.Sub(v.termStartedAt) > e.timing.GetMaxCandidacy() || v.log.GetLast().IsBefore(last) {
 		return false

@@ -59,7 +59,7 @@ func (e *Engine) receiveProbeAnswer(from *peer, nonce uint64) bool {
 	}
 	if e.elections.answeredProbes[from] = true; len(e.elections.answeredProbes) >= e.elections.neededAnswerCount {
 		e.elections.probeNonce = 0
-		e.elections.startPacer.FinishBatch(e.clock.now.Sub(e.elections.firstProbeAt)-from.roundTrip.GetEstimate(), e.self.linkCount, e.timing)
+		e.elections.startPacer.FinishBatch(e.clock.now.Sub(e.elections.firstProbeAt)-from.roundTrip.GetEstimate(), e.self.subscribedRangeCount, e.timing)
 	}
 	return true
 }

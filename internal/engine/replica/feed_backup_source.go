@@ -68,8 +68,8 @@ func (r *replica) updateBackupSource() {
 		return
 	}
 	getCost := func(p *peer) time.Duration { return p.roundTrip.GetEstimate() + p.getFeedRateCost(0)/4 }
-	for index := range r.links {
-		if p := r.links[index].peer; p != e.self && r.isCoveredBy(p) && !p.isSilent && (r.backupSource == nil || getCost(p) < getCost(r.backupSource)) {
+	for index := range r.voterSubscriptions {
+		if p := r.voterSubscriptions[index].peer; p != e.self && r.isCoveredBy(p) && !p.isSilent && (r.backupSource == nil || getCost(p) < getCost(r.backupSource)) {
 			r.backupSource = p
 		}
 	}

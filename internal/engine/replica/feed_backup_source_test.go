@@ -16,7 +16,7 @@ func TestVoterRecoversAfterBackupSourceReplacesSnapshotSource(t *testing.T) {
 	voter.getVoter().markLogLost()
 	c.runUntil("a remote source", func() bool { return r.source != nil && r.source != r.engine.self })
 	c.runFor(4 * stepDuration)
-	backup := r.links[slices.IndexFunc(r.links, func(l link) bool { return l.peer != r.source && l.peer != r.engine.self })].peer
+	backup := r.voterSubscriptions[slices.IndexFunc(r.voterSubscriptions, func(l voterSubscription) bool { return l.peer != r.source && l.peer != r.engine.self })].peer
 	r.isSnapshotPending, r.backupSource = true, backup
 	r.writeFollow(backup)
 	r.setSource(backup)

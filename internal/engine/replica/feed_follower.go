@@ -147,7 +147,7 @@ func (r *replica) canFeedItself() bool {
 // getSourceCost orders the feed sources of a range: by the time since they stalled it, by health, and then by
 // distance, with a penalty for load and a bonus for the current source, so that near ties do not oscillate.
 // A voter that is catching up gets no new followers, but loses those only that it stalls.
-func (r *replica) getSourceCost(l *link) time.Duration {
+func (r *replica) getSourceCost(l *voterSubscription) time.Duration {
 	e, p := r.engine, l.peer
 	var cost time.Duration
 	if l.avoidedUntil > e.clock.now {
@@ -182,9 +182,9 @@ func (r *replica) chooseSource() {
 	if r.isAwaitingSnapshot() && r.source.isLive {
 		return
 	}
-	var best *link
-	for index := range r.links {
-		l := &r.links[index]
+	var best *voterSubscription
+	for index := range r.voterSubscriptions {
+		l := &r.voterSubscriptions[index]
 		// A node that is late misjudges its peers, and a change of source makes it read entries twice.
 		if l.peer == r.source && l.peer != e.self && e.isLate() && l.avoidedUntil <= e.clock.now && l.peer.isLive && r.isSourceDelivering() && !r.canFeedItself() {
 			return
@@ -228,8 +228,8 @@ func (r *replica) setSource(source *peer) {
 
 // postponeChange reports whether the range keeps a working source for now. Each range waits for a random time, so the
 // voters' loads and the new stream's window can follow. Otherwise all holders would move from voter to voter together.
-func (r *replica) postponeChange(best *link) bool {
-	e, current := r.engine, r.findLink(r.source)
+func (r *replica) postponeChange(best *voterSubscription) bool {
+	e, current := r.engine, r.findVoterSubscription(r.source)
 	if current == nil || r.source == e.self || !r.source.isResponsive() || r.getSourceCost(current)-r.getSourceCost(best) > urgentCostDifference {
 		return false
 	}
@@ -283,8 +283,8 @@ func (r *replica) isSourceStalled() bool {
 // getStallBackoff grows with each live voter that has stalled the range. The likely cause is then a queue on this node's own
 // link, to which each change of source adds the missing entries again.
 func (r *replica) getStallBackoff() (backoff time.Duration) {
-	for index := range r.links {
-		if l := &r.links[index]; l.avoidedUntil > r.engine.clock.now && l.peer.isLive {
+	for index := range r.voterSubscriptions {
+		if l := &r.voterSubscriptions[index]; l.avoidedUntil > r.engine.clock.now && l.peer.isLive {
 			backoff += r.engine.timing.Period / 2
 		}
 	}
@@ -294,7 +294,7 @@ func (r *replica) getStallBackoff() (backoff time.Duration) {
 // hasTimelySource reports whether another voter's feed keeps up, which shows that this node's own link has room.
 func (r *replica) hasTimelySource() bool {
 	e := r.engine
-	return slices.ContainsFunc(r.links, func(l link) bool {
+	return slices.ContainsFunc(r.voterSubscriptions, func(l voterSubscription) bool {
 		return l.peer != r.source && l.peer.feedRate > 0 && e.clock.now.Sub(l.peer.lastSlowFeedAt) > e.timing.Period/2
 	})
 }
@@ -304,10 +304,10 @@ func (r *replica) checkFeedProgress() (isBehind bool) {
 	e := r.engine
 	// With every released entry in the log, an old intent waits for the voters, not for the feed, and blocks only its keys.
 	hasReleasedEntries := r.IsLoaded && r.IsCopyInEpoch() && r.ReleasedIndex <= r.Log.GetLastIndex()
-	if (len(r.links) == 0 || !hasReleasedEntries) && len(r.Intents) > 0 && e.clock.now.Sub(r.Intents[0].SeenAt) > maxIntentAge {
+	if (len(r.voterSubscriptions) == 0 || !hasReleasedEntries) && len(r.Intents) > 0 && e.clock.now.Sub(r.Intents[0].SeenAt) > maxIntentAge {
 		r.discardIntents()
 	}
-	if len(r.links) == 0 || hasReleasedEntries {
+	if len(r.voterSubscriptions) == 0 || hasReleasedEntries {
 		r.behindSince = 0
 		if r.avoidsUntil != 0 && e.clock.now > r.avoidsUntil {
 			r.avoidsUntil = 0
@@ -344,7 +344,7 @@ func (r *replica) checkFeedProgress() (isBehind bool) {
 		e.counters.FeedStallCount++
 		r.discardTail()
 		r.avoidsUntil = e.clock.now.Add(5 * e.timing.Period)
-		r.findLink(previous).avoidedUntil = r.avoidsUntil
+		r.findVoterSubscription(previous).avoidedUntil = r.avoidsUntil
 		r.chooseSource()
 		if r.source == previous {
 			r.followSource()

@@ -68,7 +68,7 @@ func (e *Engine) updateHealth() {
 			e.logger.Warn("handing over the leaderships", "reason", reason, "range_count", e.leadership.leaderCount)
 		}
 	}
-	if 2*(e.leases.timelyVoterCount-e.leases.stalledVoterCount) >= e.leases.linkedVoterCount {
+	if 2*(e.leases.timelyVoterCount-e.leases.stalledVoterCount) >= e.leases.subscribedVoterCount {
 		e.healthMonitor.isolatedSince = 0
 	} else if e.healthMonitor.lastBehindAt, e.healthMonitor.lastIsolatedAt = e.clock.now, e.clock.now; e.healthMonitor.isolatedSince == 0 {
 		e.healthMonitor.isolatedSince = e.clock.now

@@ -35,16 +35,16 @@ func (e *Engine) isTimely(p *peer) bool {
 // hasTimelyMajority reports whether a voter that answers late counts as failed. If most are late, the cause is more
 // likely this node, or a load that a failover would add to.
 func (e *Engine) hasTimelyMajority() bool {
-	return 2*e.leases.timelyVoterCount > e.leases.linkedVoterCount && !e.isOverloadRecent() && !e.isLate()
+	return 2*e.leases.timelyVoterCount > e.leases.subscribedVoterCount && !e.isOverloadRecent() && !e.isLate()
 }
 
 func (e *Engine) detectLateVoters() {
-	e.leases.linkedVoterCount, e.leases.timelyVoterCount, e.leases.stalledVoterCount = 0, 0, 0
+	e.leases.subscribedVoterCount, e.leases.timelyVoterCount, e.leases.stalledVoterCount = 0, 0, 0
 	for _, p := range e.peerList {
-		if p.linkCount == 0 {
+		if p.subscribedRangeCount == 0 {
 			continue
 		}
-		e.leases.linkedVoterCount++
+		e.leases.subscribedVoterCount++
 		if p.isLive && e.isTimely(p) {
 			e.leases.timelyVoterCount++
 			if p.health == stalled && p != e.self {
@@ -53,7 +53,7 @@ func (e *Engine) detectLateVoters() {
 		}
 	}
 	for _, p := range e.peerList {
-		if p.linkCount > 0 && p.isLive && !e.isTimely(p) && e.hasTimelyMajority() {
+		if p.subscribedRangeCount > 0 && p.isLive && !e.isTimely(p) && e.hasTimelyMajority() {
 			e.setLiveness(p, false)
 		}
 	}
@@ -67,7 +67,7 @@ func (e *Engine) setLiveness(p *peer, isLive bool) {
 		p.returnedAt = e.clock.now
 	}
 	p.isLive, p.stableSince = isLive, e.clock.now
-	if p.linkCount > 0 {
+	if p.subscribedRangeCount > 0 {
 		e.leases.lastPeerChangeAt = e.clock.now
 		if !isLive {
 			e.lastVoterFailureAt = e.clock.now
@@ -100,7 +100,7 @@ func (e *Engine) getTimeoutBounds(p *peer) policy.TimeoutBounds {
 // no majority without p. The elections can saturate p, and to count p as failed would abort them and enable no others.
 func (e *Engine) isNeededForElections(p *peer) bool {
 	return e.lastVoterFailureAt != 0 && e.clock.now.Sub(e.lastVoterFailureAt) < e.timing.Period &&
-		p.lastReplyAt > e.lastVoterFailureAt && 2*(e.leases.timelyVoterCount-1) <= e.leases.linkedVoterCount
+		p.lastReplyAt > e.lastVoterFailureAt && 2*(e.leases.timelyVoterCount-1) <= e.leases.subscribedVoterCount
 }
 
 // renewLeases renews the leases, detects failed voters, and adapts the timing to the measured round trips.
@@ -112,7 +112,7 @@ func (e *Engine) renewLeases(stall time.Duration) {
 		if p.holderStream == nil {
 			continue
 		}
-		if p.linkCount == 0 && e.clock.now > p.neededUntil && len(p.holderStream.Records) == 0 && !e.isFailedNeighbor(p) {
+		if p.subscribedRangeCount == 0 && e.clock.now > p.neededUntil && len(p.holderStream.Records) == 0 && !e.isFailedNeighbor(p) {
 			e.reopenHolderStream(p)
 			p.holderStream, p.isLive, p.EchoAt = nil, false, 0
 			continue
@@ -127,7 +127,7 @@ func (e *Engine) renewLeases(stall time.Duration) {
 		} else if p.isLive {
 			e.nextTickAt = min(e.nextTickAt, timeoutAt)
 		}
-		if p.linkCount > 0 {
+		if p.subscribedRangeCount > 0 {
 			isMeasuring = isMeasuring || p.isLive && (p.EchoAt == 0 || e.leases.grantDuration == 0 && !p.roundTrip.IsStable())
 			if roundTrip := p.roundTrip.GetEstimate(); roundTrip != 0 && roundTrip <= e.timing.GetMaxRoundTrip() {
 				roundTrips = append(roundTrips, roundTrip)
@@ -136,7 +136,7 @@ func (e *Engine) renewLeases(stall time.Duration) {
 	}
 	e.detectLateVoters()
 	// The round trip to itself does not show which grant duration a voter needs.
-	if len(roundTrips) == 1 && e.self.linkCount > 0 && slices.ContainsFunc(e.peerList, func(p *peer) bool { return p != e.self && p.linkCount > 0 }) {
+	if len(roundTrips) == 1 && e.self.subscribedRangeCount > 0 && slices.ContainsFunc(e.peerList, func(p *peer) bool { return p != e.self && p.subscribedRangeCount > 0 }) {
 		isMeasuring = true
 	}
 	if len(roundTrips) > 0 && !isMeasuring {

@@ -8,8 +8,8 @@ import (
 	"github.com/leasekv/leasekv/internal/engine/message"
 )
 
-// link is this holder's subscription to one range at one voter.
-type link struct {
+// voterSubscription is this holder's subscription to one range at one voter.
+type voterSubscription struct {
 	peer *peer
 	lease.Cover
 	releasedTerm uint64                    // Of the entries that the voter's watermarks name, or zero.
@@ -18,17 +18,17 @@ type link struct {
 	avoidedUntil clock.Instant // As a feed source, because it stalled.
 }
 
-func (r *replica) findLink(p *peer) *link {
-	for index := range r.links {
-		if r.links[index].peer == p {
-			return &r.links[index]
+func (r *replica) findVoterSubscription(p *peer) *voterSubscription {
+	for index := range r.voterSubscriptions {
+		if r.voterSubscriptions[index].peer == p {
+			return &r.voterSubscriptions[index]
 		}
 	}
 	return nil
 }
 
 func (r *replica) setCover(p *peer, isCovering bool, base uint64) {
-	if l := r.findLink(p); l != nil {
+	if l := r.findVoterSubscription(p); l != nil {
 		l.ReplaceCover(isCovering, base, r.lease, r.Log.GetLastIndex())
 		r.raiseReleasedIndex(base)
 		r.invalidateLease()
@@ -41,7 +41,7 @@ func (r *replica) setCover(p *peer, isCovering bool, base uint64) {
 
 // isCoveredBy reports whether p is a live voter of the range that has finished recovery.
 func (r *replica) isCoveredBy(p *peer) bool {
-	l := r.findLink(p)
+	l := r.findVoterSubscription(p)
 	return l != nil && l.IsCovering && p.isLive
 }
 
@@ -54,7 +54,7 @@ func (r *replica) buildQuorum() (q lease.Quorum) {
 	r.isAwaitingLog = true
 	if r.install == nil {
 		q, r.isAwaitingLog = lease.SelectQuorum(&r.ReplicaState, e.self.id, e.processID, func(id topology.NodeID) *lease.Cover {
-			if l := r.findLink(e.peers[id]); l != nil {
+			if l := r.findVoterSubscription(e.peers[id]); l != nil {
 				return &l.Cover
 			}
 			return nil

@@ -71,8 +71,8 @@ func (e *Engine) writeAcknowledgement() {
 	e.leases.unacknowledged = nil
 	var scratch [32]byte
 	record := message.Acknowledge(r.Acknowledged).AppendTo(scratch[:0], r.id)
-	for index := range r.links {
-		p := r.links[index].peer
+	for index := range r.voterSubscriptions {
+		p := r.voterSubscriptions[index].peer
 		p.holderStream.Records = append(p.holderStream.Records, record...)
 		arrivalAt := e.getArrivalDeadline(e.leases.unacknowledgedSchedule, acknowledgementShare, p.maxHolderRoundTrip)
 		// The farthest holders determine the lead, so they do not wait for the flush interval. The leader's release is needed last.

@@ -49,9 +49,9 @@ type holderState struct {
 	grantDurationFittedAt clock.Instant
 	maxRoundTrip          time.Duration // To a voter.
 	// lastPeerChangeAt is the last time at which a voter or a holder failed or returned.
-	lastPeerChangeAt                   clock.Instant
-	linkedVoterCount, timelyVoterCount int
-	stalledVoterCount                  int // Of the timely ones, without this node.
+	lastPeerChangeAt                       clock.Instant
+	subscribedVoterCount, timelyVoterCount int
+	stalledVoterCount                      int // Of the timely ones, without this node.
 	acknowledger
 	confirmationState
 	leaseScratch []byte
@@ -72,7 +72,7 @@ func (e *Engine) reopenHolderStream(p *peer) {
 	}
 	p.holderStream = &holderStream{Stream: lease.NewStream(e.options.Random.Uint64()), needsRenewal: true}
 	e.requestFlush()
-	for index := 0; index < len(e.replicaList) && p.linkCount > 0; index++ {
+	for index := 0; index < len(e.replicaList) && p.subscribedRangeCount > 0; index++ {
 		e.replicaList[index].resubscribe(p)
 	}
 }
@@ -115,7 +115,7 @@ func (e *Engine) buildHolderReport(p *peer) message.HolderReport {
 		IsLagging: e.healthMonitor.isLagging, HasLease: e.holder.HasLease(e.clock.now), IsCongested: e.congestionMonitor.isCongested, Demand: uint64(max(p.window.used+p.window.queued, 0)),
 		SnapshotBytes: e.confirmSnapshotBytes(s), FeedOffset: s.feedOffset, ClockSentAt: e.options.Clock.Read().Elapsed,
 	}
-	if e.healthMonitor.drainStartedAt == 0 && p.linkCount > 0 {
+	if e.healthMonitor.drainStartedAt == 0 && p.subscribedRangeCount > 0 {
 		report.GrantDuration = e.options.PolicyOverride.ApplyToDuration(e.leases.grantDuration, e.timing.Period)
 	}
 	return report
@@ -225,7 +225,7 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 }
 
 func (r *replica) recordWatermark(p *peer, index uint64) {
-	if l := r.findLink(p); l != nil && l.IsCovering {
+	if l := r.findVoterSubscription(p); l != nil && l.IsCovering {
 		r.recordPromise(l, index)
 	}
 }
@@ -234,7 +234,7 @@ func (r *replica) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 	switch e := r.engine; d.Kind {
 	case message.CoverKind:
 		cover := d.ReadCover()
-		if l := r.findLink(p); l != nil && d.IsValid() && r.isCurrentEpoch(cover.Epoch, cover.Ballot) {
+		if l := r.findVoterSubscription(p); l != nil && d.IsValid() && r.isCurrentEpoch(cover.Epoch, cover.Ballot) {
 			l.IsPrefixVerified = cover.IsPrefixVerified
 			r.setCover(p, true, cover.Base)
 			r.recordPromise(l, cover.Base)
@@ -247,18 +247,18 @@ func (r *replica) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 			r.receiveEpoch(p, announced)
 		}
 	case message.BlockageKind:
-		if blockage, l := d.ReadBlockage(), r.findLink(p); l != nil {
+		if blockage, l := d.ReadBlockage(), r.findVoterSubscription(p); l != nil {
 			l.blockage = blockage
 		}
 	case message.ReleasedTermKind:
-		if term, l := d.ReadNumber(), r.findLink(p); l != nil {
+		if term, l := d.ReadNumber(), r.findVoterSubscription(p); l != nil {
 			l.releasedTerm = term
 		}
 	case message.UncoverKind:
 		r.setCover(p, false, 0)
 	case message.LeaderKind:
 		// A voter of a divergent epoch sends its records too, and never covers.
-		if hint, l := d.ReadLeader(), r.findLink(p); hint.Node != 0 && (len(r.ancestry) == 0 || l != nil && l.IsCovering) {
+		if hint, l := d.ReadLeader(), r.findVoterSubscription(p); hint.Node != 0 && (len(r.ancestry) == 0 || l != nil && l.IsCovering) {
 			r.setLeaderHint(hint.Term, e.getPeer(hint.Node))
 		}
 	case message.SnapshotPendingKind:

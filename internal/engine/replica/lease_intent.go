@@ -34,7 +34,7 @@ func (f *duplicateFilter) addIntent(position storage.Position) {
 
 func (r *replica) recordIntent(from *peer, announced rangelog.Intent) {
 	// An acknowledgement stands for all earlier intents, which only follow a cover.
-	if l := r.findLink(from); l == nil || !l.IsCovering {
+	if l := r.findVoterSubscription(from); l == nil || !l.IsCovering {
 		return
 	}
 	if r.acknowledgeIntent(from, &announced) {

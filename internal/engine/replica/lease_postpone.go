@@ -58,7 +58,7 @@ func (r *replica) broadcastRelease(isUrgent bool) {
 }
 
 // recordPromise takes the index of a Cover or a Release from a covering voter.
-func (r *replica) recordPromise(l *link, index uint64) {
+func (r *replica) recordPromise(l *voterSubscription, index uint64) {
 	when, released := l.peer.holderStream.promiseTime, storage.Position{Term: l.releasedTerm, Index: index}
 	r.releasedPosition = storage.GetLaterPosition(r.releasedPosition, released)
 	r.commitTail(released)

@@ -50,12 +50,12 @@ func TestPromisesBelongToOneEpoch(t *testing.T) {
 	require.Zero(t, getShowableIndex())
 
 	// The promises of the new epoch precede its snapshot, and a new stream voids those beyond the log.
-	for index := range r.links {
-		r.recordPromise(&r.links[index], lastIndex+5)
+	for index := range r.voterSubscriptions {
+		r.recordPromise(&r.voterSubscriptions[index], lastIndex+5)
 	}
 	r.resetState(storage.Position{Term: r.Epoch.GetFirstTerm(), Index: lastIndex}, rangelog.Metadata{Membership: r.GetCommittedMembership()})
 	require.Equal(t, lastIndex+5, getShowableIndex())
-	r.resubscribe(r.links[0].peer)
+	r.resubscribe(r.voterSubscriptions[0].peer)
 	require.Equal(t, lastIndex, getShowableIndex())
 }
 

@@ -273,7 +273,7 @@ func (e *Engine) sendLeaseReply(p *peer) {
 	}
 	reply, records := s.TakeReply()
 	e.keepConnected(p, reply.Sequence, transport.RequestChannel, transport.FeedChannel)
-	if p.linkCount > 0 { // Both nodes are voters.
+	if p.subscribedRangeCount > 0 { // Both nodes are voters.
 		e.keepConnected(p, reply.Sequence, transport.RaftChannel)
 	}
 	header := message.LeaseReply{Token: reply.Token, Sequence: reply.Sequence, SentAt: e.getRunningTime(), EchoAt: reply.EchoAt, GrantAt: reply.GrantAt}

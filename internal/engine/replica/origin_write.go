@@ -14,7 +14,7 @@ import (
 // canOriginate reports whether this node will learn the outcome of a write from its own committed log in time.
 func (r *replica) canOriginate() bool {
 	isCurrent := len(r.writes) > 0 || r.getFeedLag() < r.engine.timing.GetMaxGrantDuration() && !r.isSnapshotPending
-	return r.IsLoaded && r.install == nil && len(r.links) > 0 && !r.isLeaving() && isCurrent && r.hasLiveMajority()
+	return r.IsLoaded && r.install == nil && len(r.voterSubscriptions) > 0 && !r.isLeaving() && isCurrent && r.hasLiveMajority()
 }
 
 // getWriteTarget returns the leader, or nil if it is unknown, has failed, or is cut off from voters that can replace it.
@@ -62,8 +62,8 @@ func (r *replica) sendWrite(index int) {
 	if index > 0 {
 		p.Previous = r.writes[index-1].sequence
 	}
-	for linkIndex := range r.links {
-		if target := r.links[linkIndex].peer; target == r.writeTarget || r.writeTarget == nil && r.isCoveredBy(target) {
+	for subscriptionIndex := range r.voterSubscriptions {
+		if target := r.voterSubscriptions[subscriptionIndex].peer; target == r.writeTarget || r.writeTarget == nil && r.isCoveredBy(target) {
 			r.sendProposal(target, &p)
 		}
 	}

@@ -28,9 +28,9 @@ type peer struct {
 	outbox [transport.ChannelCount][]byte
 
 	// The peer as a voter, or as a target of forwarded commands.
-	holderStream *holderStream
-	linkCount    int           // The number of ranges to which this node subscribes there.
-	neededUntil  clock.Instant // Keeps the stream open, for liveness, without a link.
+	holderStream         *holderStream
+	subscribedRangeCount int           // The number of ranges to which this node subscribes there.
+	neededUntil          clock.Instant // Keeps the stream open, for liveness, without a subscription.
 	lease.ReplyTimes
 	EchoAt             clock.Instant // Of the latest reply, for liveness. Zero while there is no stream.
 	detector           policy.FailureDetector

@@ -100,16 +100,16 @@ func (r *replica) reconcileSubscriptions() {
 	case r.IsLoaded && len(r.writes)+len(r.waiters) > 0: // Only this copy can tell their outcome.
 		voters, flags = r.getKnownVoters(), flags|message.IsLeavingFlag
 		r.requestReconciliation()
-	case r.IsLoaded || len(r.links) > 0 || r.orphanedPosition.Index != 0:
+	case r.IsLoaded || len(r.voterSubscriptions) > 0 || r.orphanedPosition.Index != 0:
 		r.discardIntents()
 		r.discardState()
 	}
-	r.links = slices.DeleteFunc(r.links, func(l link) bool {
+	r.voterSubscriptions = slices.DeleteFunc(r.voterSubscriptions, func(l voterSubscription) bool {
 		if slices.Contains(voters, l.peer.id) {
 			return false
 		}
 		r.writeHolderRecord(l.peer, message.UnsubscribeKind)
-		l.peer.linkCount--
+		l.peer.subscribedRangeCount--
 		l.peer.neededUntil = max(l.peer.neededUntil, e.clock.now.Add(e.timing.Period))
 		r.forgetSource(l.peer)
 		r.invalidateLease()
@@ -120,10 +120,10 @@ func (r *replica) reconcileSubscriptions() {
 		if r.voter != nil && r.IsLoaded && p != e.self && slices.Contains(r.getVoters(), id) {
 			flags |= message.IsRequiredFlag
 		}
-		if l := r.findLink(p); l == nil {
+		if l := r.findVoterSubscription(p); l == nil {
 			e.openHolderStream(p)
-			p.linkCount++
-			r.links = append(r.links, link{peer: p, Cover: lease.Cover{Voter: &p.ReplyTimes}, flags: flags})
+			p.subscribedRangeCount++
+			r.voterSubscriptions = append(r.voterSubscriptions, voterSubscription{peer: p, Cover: lease.Cover{Voter: &p.ReplyTimes}, flags: flags})
 			r.resubscribe(p)
 		} else if l.flags != flags {
 			l.flags = flags
@@ -147,7 +147,7 @@ func (r *replica) dependsOnPeer(p *peer) bool {
 
 // resubscribe starts the range on a stream that does not cover it yet.
 func (r *replica) resubscribe(p *peer) {
-	l := r.findLink(p)
+	l := r.findVoterSubscription(p)
 	if l == nil {
 		return
 	}

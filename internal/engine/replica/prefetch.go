@@ -128,7 +128,7 @@ func prefetchRecipients(replicas []*replica, from *peer, channel transport.Chann
 	for _, r := range replicas {
 		r.tail.PrefetchSlots()
 		if v := r.voter; channel == transport.LeaseChannel {
-			cpucache.PrefetchSlice(r.links)
+			cpucache.PrefetchSlice(r.voterSubscriptions)
 			cpucache.PrefetchTail(r.Intents, 1)
 			r.promises.PrefetchPromises()
 		} else if channel == transport.FeedChannel {

@@ -66,7 +66,7 @@ func (r *replica) checkMissingCopy() {
 func (r *replica) findMajorityBlockage() (blockage recovery.Blockage) {
 	e, voters := r.engine, r.getVoters()
 	var blockedCount int
-	for _, l := range r.links {
+	for _, l := range r.voterSubscriptions {
 		if l.blockage.Cause != recovery.NotBlocked && !l.IsCovering && l.peer.isLive && slices.Contains(voters, l.peer.id) {
 			blockedCount++
 			if l.blockage.Cause > blockage.Cause {

@@ -99,8 +99,8 @@ func (r *replica) enterEpoch(epoch lineage.Epoch, ancestry lineage.Ancestry) {
 	for len(r.waiters) > 0 {
 		r.waiters[0].fail("the key's range entered a new epoch")
 	}
-	for index := range r.links {
-		l := &r.links[index]
+	for index := range r.voterSubscriptions {
+		l := &r.voterSubscriptions[index]
 		l.IsCovering = false
 		r.writeHolderRecord(l.peer, message.UnsubscribeKind) // Only a new subscription repeats a cover that was ignored.
 		r.resubscribe(l.peer)

@@ -26,7 +26,7 @@ func (v *voter) getCommittedPosition() storage.Position {
 	return v.log.GetPosition(v.log.HardState.Commit)
 }
 
-func (r *replica) writeSubscription(l *link) {
+func (r *replica) writeSubscription(l *voterSubscription) {
 	position := r.getHighestCommittedPosition()
 	term := max(position.Term, r.Acknowledged.Term, r.leaderTerm, r.MinLeasePosition.Term)
 	if v := r.voter; v != nil && !v.isStopped() && r.getLogState() < recovery.Intact {
@@ -41,16 +41,16 @@ func (r *replica) writeSubscription(l *link) {
 
 // reportCopy repeats the subscriptions. Each voter checks the copy again, and answers with its watermark.
 func (r *replica) reportCopy() {
-	for index := range r.links {
-		r.writeSubscription(&r.links[index])
+	for index := range r.voterSubscriptions {
+		r.writeSubscription(&r.voterSubscriptions[index])
 	}
 }
 
 // requestPrefixVerification reports the copy to the voters that have not verified it. It follows each new term of the committed
 // log, because a copy that was older than their lineage may have caught up without a snapshot.
 func (r *replica) requestPrefixVerification() {
-	for index := range r.links {
-		if l := &r.links[index]; l.IsCovering && !l.IsPrefixVerified {
+	for index := range r.voterSubscriptions {
+		if l := &r.voterSubscriptions[index]; l.IsCovering && !l.IsPrefixVerified {
 			r.writeSubscription(l)
 		}
 	}

@@ -4,13 +4,13 @@ package replica
 // too late for the restored period, and no holder has had a lease since the start. It stays within Confirmed (rule R11).
 func (e *Engine) replaceUnusableLeasePeriod() {
 	period := min(e.options.LeasePeriod, e.settings.LeasePeriods.Confirmed)
-	if !e.options.IsLogCopied || e.maintenance.hasSeenLease || period <= e.timing.Period || e.self.linkCount == 0 {
+	if !e.options.IsLogCopied || e.maintenance.hasSeenLease || period <= e.timing.Period || e.self.subscribedRangeCount == 0 {
 		return
 	}
 	var hasDistantVoter, hasSilentVoter bool
 	for _, p := range e.peerList {
 		e.maintenance.hasSeenLease = e.maintenance.hasSeenLease || p.voterStream != nil && p.voterStream.hasLease
-		if p.linkCount > 0 && p != e.self {
+		if p.subscribedRangeCount > 0 && p != e.self {
 			hasSilentVoter = hasSilentVoter || p.voterStream == nil || e.clock.now.Sub(p.lastReplyAt) > period/4
 			hasDistantVoter = hasDistantVoter || p.roundTrip.GetEstimate() > e.timing.GetMaxRoundTrip()
 		}

@@ -76,8 +76,8 @@ func (r *replica) mergeGenerations(known recovery.Generations) {
 	cluster, previous := r.engine.cluster, r.generations
 	r.generations = previous.Merge(known)
 	// A superseded voter must learn that now. Otherwise the next report would tell it, and another failure causes that.
-	for index := range r.links {
-		if l := &r.links[index]; l.peer != r.engine.self && known[l.peer.id] > previous[l.peer.id] {
+	for index := range r.voterSubscriptions {
+		if l := &r.voterSubscriptions[index]; l.peer != r.engine.self && known[l.peer.id] > previous[l.peer.id] {
 			r.writeSubscription(l)
 		}
 	}

@@ -43,8 +43,8 @@ type replica struct {
 	uncopiedLogBytes int64 // Of the entries that the voter took before its first copy.
 
 	// The holder role.
-	links []link
-	lease *lease.Group
+	voterSubscriptions []voterSubscription
+	lease              *lease.Group
 	// isAwaitingLog is set while a longer committed log may improve the lease.
 	isAwaitingLog         bool
 	promises              lease.PromiseTable

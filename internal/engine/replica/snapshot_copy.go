@@ -64,8 +64,8 @@ func (e *Engine) balanceCopySources(missing []*replica) {
 			continue
 		}
 		best := r.source
-		for index := range r.links {
-			if l := &r.links[index]; queueLengths[l.peer] < queueLengths[best] && e.isCopySource(l) {
+		for index := range r.voterSubscriptions {
+			if l := &r.voterSubscriptions[index]; queueLengths[l.peer] < queueLengths[best] && e.isCopySource(l) {
 				best = l.peer
 			}
 		}
@@ -78,7 +78,7 @@ func (e *Engine) balanceCopySources(missing []*replica) {
 	}
 }
 
-func (e *Engine) isCopySource(l *link) bool {
+func (e *Engine) isCopySource(l *voterSubscription) bool {
 	p := l.peer
 	isCatchingUp := p.isCatchingUp && e.clock.now.Sub(p.stableSince) > e.timing.Period // Until then, every new peer has the flag.
 	return p != e.self && p.isResponsive() && p.health < impaired && !p.isCongested && !isCatchingUp && l.IsCovering && l.avoidedUntil <= e.clock.now

@@ -70,7 +70,7 @@ func (e *Engine) buildStatus(replicas []*replica) status.Protocol {
 			continue
 		}
 		described := status.Peer{
-			Name: node.Name, Site: node.Site, IsLive: p.isResponsive(), IsVoter: p.linkCount > 0,
+			Name: node.Name, Site: node.Site, IsLive: p.isResponsive(), IsVoter: p.subscribedRangeCount > 0,
 			IsAnswering: p.EchoAt != 0 && e.clock.now.Sub(p.lastReplyAt) < e.timing.Period,
 			RoundTripMs: convertToMilliseconds(p.roundTrip.GetEstimate()), BlockingMs: convertToMilliseconds(blocking[p.id]),
 		}
