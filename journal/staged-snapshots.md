@@ -35,7 +35,7 @@ One that does not find it has the whole old or the whole new copy, and deletes t
 
 ## Results
 
-The same steps on real processes now keep all 200 freezes, and need no `--accept-data-loss`. `TestPowerLossLeavesAllStagedUpdatesOrNone` crashes the store before every file operation of a commit and of its redo.
+The same steps on real processes now keep all 200 freezes, and need no `--accept-data-loss` (3 of 3 runs). `TestPowerLossLeavesAllStagedUpdatesOrNone` crashes the store before every file operation of a commit and of its redo.
 The scenarios `source-of-*` cover three and five voters with deltas and whole snapshots. At first they missed the mutation for whole snapshots, because an uncompacted log can rebuild a cleared store.
 
 **Cost,** not measured. A snapshot of one chunk is one atomic update, and costs nothing. A larger one is written twice, needs free space for both, and takes about five syncs, during which the shard applies no other update.

@@ -35,6 +35,10 @@ func (s *simulation) runRandomDisasters() {
 	for _, n := range s.nodes {
 		backups = append(backups, n.disk.cloneDisk())
 	}
+	if s.drawChance(0.3) {
+		s.runRecoveryWithLostSource()
+		s.checkConvergence()
+	}
 	for range 1 + s.random.IntN(2) {
 		s.runCompetingRecoveries()
 		s.checkConvergence()
@@ -92,6 +96,19 @@ func (s *simulation) cutOffMinority(isExcluded map[*node]bool) (isInMinority map
 	}
 	s.addLinkFault(time.Hour, linkFault{lossChance: 1, isAffected: func(from, to *node, _ transport.Channel) bool { return isInMinority[from] != isInMinority[to] }})
 	return isInMinority
+}
+
+// runRecoveryWithLostSource reboots the smallest majority, which alone has the last writes, and loses one disk during its recovery.
+func (s *simulation) runRecoveryWithLostSource() {
+	s.isOperatorOnCall = true
+	isInMinority := s.cutOffMinority(nil)
+	s.runFor(s.drawDuration(s.leasePeriod, 3*s.leasePeriod))
+	for _, n := range s.selectNodes(func(n *node) bool { return !isInMinority[n] }) {
+		s.cutPower(n, s.drawDuration(0, s.leasePeriod/2))
+	}
+	o := s.startRandomOperator(nil)
+	s.loseDiskOfEpochSource()
+	o.isInterrupted, s.linkFaults = true, nil
 }
 
 func (s *simulation) runCompetingRecoveries() {
