@@ -30,8 +30,19 @@ What each part gains by itself. Each has a mutation `r10-renewal-*` that removes
 
 In `TestRenewalFromAnotherNodeAtFailedLeaderFindsItsKey`, 16 of 16 renewals find their key, 1.1 to 2 s early, with elections delayed by up to 2.4 s.
 
+**What the simulator missed.** With real processes, 60 keys were renewed 1.3 s early at a non-voter, while one of three voters was killed and another paused for 1.5 s. Three runs each:
+
+| Build | Renewals that find their key |
+|---|---|
+| `b1d367f` | 18, 18, 18 |
+| The parts above | 40, 40, 40. The paused voter stayed the leader of its ranges, and sealed them before it read its sockets |
+| A paused leader waits too | 60, 60, 60 |
+| The same, and clients of the voters write other keys of those slots just after the deadline | 45, 45, 45. The paused leader can read such a write first |
+
+The wait after a pause first used the measured round trip, which is zero while all holders look silent. It now uses the longest allowed one.
+
 **What remains, with its proof.** In one execution the renewal waits in a paused or cut-off origin, or in the network. In another it was never sent. Every voter that can lead has the same state in both,
-and must let the key expire in the second. So a renewal assumes that its origin runs and reaches the voters. A message that a draining leader passes on late is the same case.
+and must let the key expire in the second. So a renewal assumes that its origin runs and reaches the voters. A message that a draining leader passes on late is the same case, and so is one in the socket of a paused leader.
 `TestDelayedRenewalFindsNoKeyOnlyAfterTheDeadline` and `TestRenewalThatATransferDeliversLateFindsNoKeyOnlyAfterTheDeadline` hold what is left: that reply never precedes the deadline.
 With the 4 s limit on an answer, a renewal that is over 5 s early therefore finds its key or gets an error, under any fault.
 
@@ -39,5 +50,5 @@ With the 4 s limit on an answer, a renewal that is over 5 s early therefore find
 
 - A client of a leader that is itself cut off or paused now gets `0` where it got `TRYAGAIN`. The key had expired in both cases.
 - A proposal has 7 to 11 more bytes.
-- Reads of a key whose seal falls due within a round trip of an election can wait for that seal. Not measured.
+- Reads of a key whose seal falls due within a round trip of an election, or 500 ms of a pause of its leader, can wait for that seal. Not measured.
 - While an overdue renewal waits for its record, the later writes of its range wait too. It skips admission, so only a slow disk makes that long. Not measured.

@@ -142,10 +142,11 @@ func (v *voter) sortProposalsByArrival() {
 }
 
 // limitExpiryTime lowers until, the time up to which the leader seals or deletes, below every protected deadline. It
-// returns zero until the origins have learned of this leader, and resent the writes that its predecessor had.
+// returns zero after an election or a pause, until the origins have heard from this leader and resent their writes.
 func (v *voter) limitExpiryTime(until int64) int64 {
 	r, e := v.replica, v.replica.engine
-	if e.clock.now.Sub(v.leader.electedAt) < e.grants.maxHolderRoundTrip+e.timing.GetRenewalInterval() {
+	wasPaused := e.maintenance.lastPauseAt != 0 && e.clock.now.Sub(e.maintenance.lastPauseAt) < e.timing.GetMaxRoundTrip() // No round trip is measured then.
+	if wasPaused || e.clock.now.Sub(v.leader.electedAt) < e.grants.maxHolderRoundTrip+e.timing.GetRenewalInterval() {
 		return 0
 	}
 	for _, p := range v.proposals {
