@@ -31,13 +31,28 @@ All figures here are single runs on `world8` with four cores.
 A sample states that the bytes beyond an offset arrived after a time. A waiting reader is assumed to wake within 200 ms unless the sampling goroutine, which passes through the
 same run queue, is late too. A connection in the listener's queue counts from its establishment.
 
-Bytes that flow control holds at the client have no visible age. So a socket that is over a quarter full gives no sample, and after a refusal an empty socket counts only
-once the reader has waited 200 ms in total. A delay in the network or the client stays invisible, and needs `CLIENT DEADLINE`. Other systems than Linux have no samples, so
+A delay in the network or the client stays invisible, and needs `CLIENT DEADLINE`. Other systems than Linux have no samples, so
 they count from the last wait, and miss the time in the listener's queue.
 
 Each socket read costs two more clock readings. In three alternating runs on a busy machine, a `GET` took 10.9, 15.9 and 14.3 µs of CPU before, and 14.9, 14.2 and 15.0 after, which resolves no difference.
 
 Bulk mode counts from the read instead, because a socket holds more small commands than the cluster stores in 20 s. It still relies on the detection of closed and unreachable clients.
+
+## Bytes that flow control holds at the client
+
+They have no visible age, so they keep the time of the bytes before them. The first rule took no sample from a socket with over a quarter of its buffer unread.
+An independent tester (a model) found it wrong in both directions, without a fault:
+
+| Symptom | Cause | Fix | After |
+|---|---|---|---|
+| A pipeline of 1.3 MB with 32 `DBSIZE`s, sent in 20 ms, ran for 8.9 s. It undid 600 of 600 freezes that were sent after 5 s, at nodes and proxies | The socket empties between two windows. On loopback one partly read segment of 64 KB also closes the window | Judge by the allocated memory. After a full socket, take no sample for 500 ms, or until the client has sent under 16 KiB in four round trips | 0 of 600. With round trips of 0, 1 and 20 ms, a pipeline of 6 MB has its last `OK` by 3.2 s instead of 3.3 to 8.2 s |
+| With 5,000 reads in flight at the proxy, or 20,000 at a node, writes were refused as late, although no reply took over 110 ms | A reader that neither waited nor blocked got no sample | Sample it. If reads keep its socket full, the sample applies 4 MiB later, beyond the client's send buffer | 0 of 12 refused, before 5 |
+
+Two simpler rules were rejected by argument. Ending the backlog after a short wait of the reader fails on a busy machine, where every wake-up is slow. Applying the 4 MiB to writes too would let an
+undeclared load of any length succeed, but go-redis has one timeout for sending a pipeline, and its last writes would outlive that.
+
+Sixteen healthy patterns of writes had no refusal: windows of up to 5,000, awaited pipelines of 500 KB, and a steady sender that `DBSIZE` blocks three times a second.
+The rule remains an estimate. It misses a larger send buffer, and a client that needs over 500 ms to send its backlog to a reader that never blocks.
 
 ## Repeated keys in bulk mode
 

@@ -35,7 +35,7 @@ func (s *session) setTimeout(r *request, isWatch bool) {
 	if s.isBulkMode() {
 		r.timeout *= protocol.BulkTimeoutFactor
 	} else if r.isWrite || isWatch {
-		r.startedAt = s.arrivals.GetArrivalTime()
+		r.startedAt = s.arrivals.RecordWrite()
 	}
 }
 

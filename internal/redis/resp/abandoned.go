@@ -50,6 +50,7 @@ type socketState struct {
 	inputAge time.Duration // Of the last data that has arrived.
 	// outputAge is the time since data was last sent, or else since the connection was established.
 	outputAge    time.Duration
+	roundTrip    time.Duration // The shortest recent one.
 	unreadSize   int
 	receivedSize uint64 // Since the connection was established.
 	// hasOpenWindow is set if the unread input is far too small to stop the client.

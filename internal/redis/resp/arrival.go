@@ -18,8 +18,6 @@ const (
 	// maxWakeDelay is the time within which input wakes a waiting reader, unless the InputMonitor is late too. It is the
 	// largest error of an arrival time, and equals the margin between a write's deadline and the promised timeout.
 	maxWakeDelay = 200 * time.Millisecond
-	// maxRefillWait exceeds the total time for which a socket is empty while the client's kernel sends its buffered bytes.
-	maxRefillWait = 200 * time.Millisecond
 )
 
 // InputMonitor samples the sockets of one process for their ArrivalTrackers. Its methods are safe for concurrent use.
@@ -46,9 +44,9 @@ func (m *InputMonitor) SampleSockets(ctx context.Context) {
 
 func (m *InputMonitor) runSampleRound() {
 	startedAt := time.Now()
-	isLate := m.getWakeTime(startedAt).Before(startedAt)
+	isLate := m.isLate(startedAt)
 	for tracker := range m.trackers.Range {
-		tracker.(*ArrivalTracker).sampleIfStale(startedAt, isLate)
+		tracker.(*ArrivalTracker).sampleSocket(startedAt, isLate)
 	}
 	m.sampledAt.Store(&startedAt)
 }
@@ -61,6 +59,8 @@ func (m *InputMonitor) getWakeTime(now time.Time) time.Time {
 	return now
 }
 
+func (m *InputMonitor) isLate(now time.Time) bool { return m.getWakeTime(now).Before(now) }
+
 // arrivalSample states that the bytes from offset on arrived no earlier than time.
 type arrivalSample struct {
 	offset uint64
@@ -72,6 +72,8 @@ type arrivalSample struct {
 type ArrivalTracker struct {
 	monitor *InputMonitor
 	socket  net.Conn
+	// hasReadWrite is set if a write was read since the last sample.
+	hasReadWrite atomic.Bool
 
 	mutex sync.Mutex
 	// current covers the first byte of the last read. later has ascending offsets and times.
@@ -80,8 +82,8 @@ type ArrivalTracker struct {
 	readSize      uint64
 	readStartedAt time.Time // Of the last read.
 	isWaiting     bool
-	// refillWait is the time that the reader must still wait before an empty socket ends an expired backlog.
-	refillWait time.Duration
+	roundTrip     time.Duration
+	backlog       clientBacklog
 }
 
 // TrackSocket returns the tracker of a TCP connection that has just been accepted. The caller must call StopTracking.
@@ -90,7 +92,11 @@ func (m *InputMonitor) TrackSocket(socket net.Conn) *ArrivalTracker {
 	state := readSocketState(socket)
 	// The connection may have waited in the listener's queue.
 	t := &ArrivalTracker{monitor: m, socket: socket, current: arrivalSample{time: now.Add(-state.outputAge)}, readStartedAt: now}
-	t.addSample(state, now)
+	if t.roundTrip = state.roundTrip; state.hasOpenWindow {
+		t.addSample(state.receivedSize, now)
+	} else if state.unreadSize > 0 {
+		t.backlog.recordFullSocket(now)
+	}
 	m.trackers.Store(t, nil)
 	return t
 }
@@ -101,11 +107,22 @@ func (t *ArrivalTracker) StopTracking() { t.monitor.trackers.Delete(t) }
 // GetArrivalTime returns a lower bound of the arrival of the bytes of the last read.
 func (t *ArrivalTracker) GetArrivalTime() time.Time { return t.current.time } // Only the reader changes current.
 
+// RecordWrite follows the read of a write outside bulk mode, and returns GetArrivalTime.
+func (t *ArrivalTracker) RecordWrite() time.Time {
+	t.hasReadWrite.Store(true)
+	return t.GetArrivalTime()
+}
+
 // RecordRead follows a read that began at startedAt, did not block, and returned size bytes.
 func (t *ArrivalTracker) RecordRead(size int, startedAt time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.endWait(startedAt)
+	// After a delay of the process, the reader could empty a full socket before the monitor samples it.
+	if startedAt.Sub(t.readStartedAt) >= sampleInterval && t.monitor.isLate(startedAt) &&
+		(size >= minFullSocketSize || !readSocketState(t.socket).hasOpenWindow) {
+		t.backlog.recordFullSocket(startedAt)
+	}
 	passedCount := 0
 	for ; passedCount < len(t.later) && t.later[passedCount].offset <= t.readSize; passedCount++ {
 		t.current = t.later[passedCount]
@@ -120,17 +137,18 @@ func (t *ArrivalTracker) StartWait(startedAt time.Time) (mayWait bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.endWait(startedAt)
+	t.backlog.recordOpenWindow(t.readSize, startedAt, t.roundTrip)
 	t.isWaiting, t.readStartedAt = time.Since(startedAt) < sampleInterval, startedAt
 	return t.isWaiting
 }
 
 // RecordExpiry follows the refusal of a write for its age. If the backlog may have filled the socket, older bytes can
-// still wait in the client's kernel, so the following input keeps the arrival time until the socket has stayed empty.
+// still wait in the client, so the following input keeps the arrival time until the socket has stayed empty.
 func (t *ArrivalTracker) RecordExpiry() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.refillWait <= 0 && len(t.later) == 0 && t.readSize-t.current.offset >= minFullSocketSize {
-		t.refillWait = maxRefillWait
+	if len(t.later) == 0 && t.readSize-t.current.offset >= minFullSocketSize {
+		t.backlog.recordExpiry(time.Now())
 	}
 }
 
@@ -139,31 +157,47 @@ func (t *ArrivalTracker) endWait(now time.Time) {
 		return
 	}
 	waitTime := max(t.monitor.getWakeTime(now).Sub(t.readStartedAt), 0)
-	t.isWaiting, t.refillWait = false, max(t.refillWait-waitTime, 0)
-	t.addSample(socketState{receivedSize: t.readSize, hasOpenWindow: true}, t.readStartedAt.Add(waitTime))
+	t.isWaiting = false
+	t.backlog.recordWait(waitTime)
+	t.addSample(t.readSize, t.readStartedAt.Add(waitTime))
 }
 
-// addSample ignores a socket whose flow control may be holding bytes at the client, where they have no visible age.
-func (t *ArrivalTracker) addSample(state socketState, sampledAt time.Time) {
-	switch lastIndex := len(t.later) - 1; {
-	case !state.hasOpenWindow || t.refillWait > 0:
-	case lastIndex < 0 || t.later[lastIndex].offset < state.receivedSize:
-		t.later = append(t.later, arrivalSample{state.receivedSize, sampledAt})
-	case sampledAt.After(t.later[lastIndex].time):
-		t.later[lastIndex].time = sampledAt
+// addSample does nothing while the client may have a backlog, whose bytes keep the time of those before them.
+func (t *ArrivalTracker) addSample(offset uint64, sampledAt time.Time) {
+	count := len(t.later)
+	if t.backlog.mayExist(sampledAt) || count > 0 && sampledAt.Before(t.later[count-1].time) {
+		return
 	}
+	for count > 0 && t.later[count-1].offset >= offset {
+		count--
+	}
+	t.later = append(t.later[:count], arrivalSample{offset, sampledAt})
 }
 
-// sampleIfStale samples the socket of a busy reader, and that of a waiting one if the process has been delayed.
-func (t *ArrivalTracker) sampleIfStale(now time.Time, isProcessLate bool) {
+// sampleSocket skips a waiting reader, unless the process has been delayed or the client may have a backlog.
+func (t *ArrivalTracker) sampleSocket(now time.Time, isProcessLate bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.isWaiting && !isProcessLate || now.Sub(t.readStartedAt) < sampleInterval {
+	if t.isWaiting && !isProcessLate && !t.backlog.mayExist(now) {
 		return
 	}
 	state := readSocketState(t.socket)
-	if state.receivedSize > t.readSize {
+	if !state.hasOpenWindow && state.unreadSize == 0 { // The state is unknown.
+		return
+	}
+	offset, hasReadWrite := max(state.receivedSize, t.readSize), t.hasReadWrite.Swap(false)
+	if isProcessLate && offset > t.readSize {
 		t.endWait(now) // The reader may run only after this round, and could then not see the delay.
 	}
-	t.addSample(state, now)
+	switch t.roundTrip = state.roundTrip; {
+	case t.backlog.hasOutlastedClient(now):
+		t.backlog = clientBacklog{}
+	case state.hasOpenWindow:
+		t.backlog.recordOpenWindow(offset, now, t.roundTrip)
+	case hasReadWrite || now.Sub(t.readStartedAt) >= sampleInterval:
+		t.backlog.recordFullSocket(now)
+	default: // A multiplexer's reads can keep the socket full for any time.
+		offset += maxSendBufferSize
+	}
+	t.addSample(offset, now)
 }

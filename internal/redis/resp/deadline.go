@@ -57,7 +57,7 @@ func (c *connection) getWriteStartTime() time.Time {
 	if c.isBulkMode() {
 		return c.getReceiveTime()
 	}
-	return c.socket.arrivals.GetArrivalTime()
+	return c.socket.arrivals.RecordWrite()
 }
 
 // computeDeadline returns the deadline of the command that is being executed.

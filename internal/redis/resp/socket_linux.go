@@ -71,7 +71,9 @@ func readSocketState(connection net.Conn) socketState {
 		state.receivedSize, state.outputAge = info.Bytes_received, time.Duration(info.Last_data_sent)*time.Millisecond
 		state.unreadSize, _ = unix.IoctlGetInt(descriptor, unix.SIOCINQ)
 		bufferSize, _ := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF)
-		state.hasOpenWindow = state.unreadSize < bufferSize/4 // The kernel's overhead can take half of the buffer.
+		// This is the first element of SO_MEMINFO. Unlike unreadSize, it includes all of a segment that is partly read.
+		allocatedSize, _ := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_MEMINFO)
+		state.hasOpenWindow, state.roundTrip = max(allocatedSize, state.unreadSize) < bufferSize/4, time.Duration(min(info.Min_rtt, info.Rtt))*time.Microsecond
 	})
 	state.isClosed = state.isClosed && isSocket
 	return state
