@@ -98,7 +98,7 @@ func (c *connection) updateBulkMode() {
 func (t *task) addBulkRequest(request *command.Request, added *part) bool {
 	if !t.isExclusive || !t.isWrite || !command.CanCombine(t.requests[0], request) ||
 		len(t.requests) == maxCombinedCount || len(t.keys)+len(request.Keys) > command.MaxKeyCount || t.size+request.GetSize() > maxCombinedSize ||
-		added.pending.deadline.clientDeadline < t.getDeadline().clientDeadline {
+		added.pending.deadline.clientDeadline < t.parts[len(t.parts)-1].pending.deadline.clientDeadline { // After a split, any part can be first.
 		return false
 	}
 	added.task, added.requestIndex = t, len(t.requests)

@@ -118,3 +118,19 @@ func TestBulkTransactionsOfOneKeyGetBackpressure(t *testing.T) {
 		require.Equal(t, fmt.Sprint(":", count), client.readReply())
 	}
 }
+
+// After a split, a transaction has the deadline of its first command.
+func TestBulkWriteSharesNoTransactionWithALaterClientDeadline(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	client, deadline := site.dialInBulkMode(t), testElapsedTime.Add(time.Second)
+	setDeadline := fmt.Sprint("CLIENT DEADLINE ", time.Duration(deadline).Milliseconds())
+	site.completeRequests(site.sendBehindHeldWrite(t, client, "SET a 0", setDeadline, "SET a 1", "SET a 2", "CLIENT DEADLINE 0", "SET a 3", setDeadline, "MSET a 4 {a}b 4"))
+	site.refuseRequests(t, 1, []byte("-ERR limit\r\n"))
+	for isLast := false; !isLast; {
+		write := site.takeRequests(t, 1)[0]
+		site.completeRequests(write)
+		if isLast = slices.ContainsFunc(write.request.Keys, func(key []byte) bool { return string(key) == "{a}b" }); isLast {
+			require.LessOrEqual(t, write.request.Deadline, deadline)
+		}
+	}
+}
