@@ -37,6 +37,7 @@ they count from the last wait, and miss the time in the listener's queue.
 Each socket read costs two more clock readings. In three alternating runs on a busy machine, a `GET` took 10.9, 15.9 and 14.3 µs of CPU before, and 14.9, 14.2 and 15.0 after, which resolves no difference.
 
 Bulk mode counts from the read instead, because a socket holds more small commands than the cluster stores in 20 s. It still relies on the detection of closed and unreachable clients.
+Its client allows 25 s between two replies, which a pause of over 5 s and then 20 s would exceed. So a write with no unanswered command before it counts from its arrival or the last reply, whichever is later.
 
 ## Bytes that flow control holds at the client
 

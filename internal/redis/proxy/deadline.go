@@ -33,7 +33,9 @@ func (s *session) handleClientDeadline(arguments [][]byte) error {
 func (s *session) setTimeout(r *request, isWatch bool) {
 	r.startedAt, r.timeout, r.clientDeadline = s.receivedAt, s.proxy.options.AnswerTimeout, s.clientDeadline
 	if s.isBulkMode() {
-		r.timeout *= protocol.BulkTimeoutFactor
+		if r.timeout *= protocol.BulkTimeoutFactor; r.isWrite && len(s.calls) == 1 && s.unsentSize == 0 {
+			r.startedAt = s.arrivals.GetSilenceStart()
+		}
 	} else if r.isWrite || isWatch {
 		r.startedAt = s.arrivals.RecordWrite()
 	}

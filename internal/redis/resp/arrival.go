@@ -113,6 +113,12 @@ func (t *ArrivalTracker) RecordWrite() time.Time {
 	return t.GetArrivalTime()
 }
 
+// GetSilenceStart returns the time since which the client has awaited a reply, if all earlier commands are answered.
+func (t *ArrivalTracker) GetSilenceStart() time.Time {
+	now := time.Now()
+	return now.Add(-min(now.Sub(t.GetArrivalTime()), readSocketState(t.socket).outputAge))
+}
+
 // RecordRead follows a read that began at startedAt, did not block, and returned size bytes.
 func (t *ArrivalTracker) RecordRead(size int, startedAt time.Time) {
 	t.mutex.Lock()

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // trackedSocket has a monitor that samples only when the test calls it.
@@ -113,4 +115,28 @@ func TestWriteThatFollowsASlowReplyHasItsWholeTimeout(t *testing.T) {
 	write := site.takeRequests(t, 1)[0]
 	site.completeRequests(write)
 	require.Greater(t, write.request.Deadline.Sub(testElapsedTime), testTimeout-waitTime)
+}
+
+// The client's timeout for a reply has been running while the input was unread.
+func TestBulkWriteCountsFromTheLaterOfItsArrivalAndTheLastReply(t *testing.T) {
+	t.Parallel()
+	const waitTime = time.Second
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	site.holdRequests()
+	detector, client := connectDetector(t)
+	c := newConnection(site.servers[0], detector.Socket, 1)
+	c.resetAccess()
+	c.acquireWorkspace()
+	c.priority = LowClientPriority
+	time.Sleep(2 * waitTime)
+	for _, isFirst := range []bool{true, false} {
+		c.receivedAt = time.Time{}
+		c.executeCommand([][]byte{[]byte("PERSIST"), []byte("card")})
+		write := site.takeRequests(t, 1)[0]
+		site.completeRequests(write)
+		_, err := io.ReadFull(client, make([]byte, len(":0\r\n")))
+		require.NoError(t, err)
+		c.pipeline.waitUntilIdle()
+		require.Equal(t, isFirst, write.request.Deadline.Sub(testElapsedTime) < protocol.BulkTimeoutFactor*testTimeout-waitTime)
+	}
 }

@@ -52,12 +52,16 @@ type commandDeadline struct {
 func (d commandDeadline) canStartWrite() bool { return time.Until(d.startBy) > 0 }
 
 // getWriteStartTime returns the time from which the timeout of a write counts. Its client's timeout runs from the
-// sending, and a write that outlasts it can overwrite a later one. Only a client in bulk mode expects backpressure.
+// sending, and a write that outlasts it can overwrite a later one. In bulk mode, each reply restarts that timeout.
 func (c *connection) getWriteStartTime() time.Time {
-	if c.isBulkMode() {
+	switch {
+	case !c.isBulkMode():
+		return c.socket.arrivals.RecordWrite()
+	case c.pipeline.isBusy.Load():
 		return c.getReceiveTime()
+	default:
+		return c.socket.arrivals.GetSilenceStart()
 	}
-	return c.socket.arrivals.RecordWrite()
 }
 
 // computeDeadline returns the deadline of the command that is being executed.
