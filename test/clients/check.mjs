@@ -1,4 +1,4 @@
-// Usage: node check.mjs ioredis|node-redis|node-redis-4 ENDPOINT_JSON commands|burst|scan|rounds|writes. fixture_test.go runs it.
+// Usage: node check.mjs ioredis|node-redis|node-redis-4 ENDPOINT_JSON commands|defaults|burst|scan|rounds|writes. fixture_test.go runs it.
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import fs from "node:fs";
@@ -17,7 +17,7 @@ async function connectIORedis(isReader) {
   const options = {
     username, password, tls: ca && { ca },
     maxRetriesPerRequest: 0, autoResendUnfulfilledCommands: false,
-    ...(isReader ? { commandTimeout: 1000 * readTimeoutSeconds } : { connectTimeout: 5000, socketTimeout: 5000 }),
+    ...(isReader ? { commandTimeout: 1000 * readTimeoutSeconds } : { connectTimeout: 5000, socketTimeout: 5000, connectionName: "no-resends" }),
   };
   const refreshAfterMoved = (error) => void (error.message.startsWith("MOVED") && client.refreshSlotsCache());
   const client = isCluster
@@ -132,6 +132,30 @@ async function checkCommands() {
   if (process.argv[2] === "ioredis" && !isCluster) await checkWatchConnection(reader.client, spent);
 }
 
+async function checkDefaultIORedis(key) {
+  const options = { username, password, tls: ca && { ca } };
+  const client = (isCluster ? new Cluster(seeds, { redisOptions: options }) : new Redis({ ...seeds[0], ...options })).on("error", ignoreError);
+  interceptIncrementReply((socket) => socket.destroy());
+  await assert.rejects(client.incr(key), /connectionName: "no-resends"/); // It is queued before the connection exists.
+  interceptIncrementReply((socket) => socket.destroy());
+  assert.equal(await client.call("ONCE", `${key}:id`, "60", "INCR", key), 1);
+  await assert.rejects(client.multi().incr(key).exec(), /no-resends/);
+}
+
+async function checkDefaultNodeRedis(key) {
+  const options = { username, password, socket: { tls: Boolean(ca), ca } };
+  const url = `${ca ? "rediss" : "redis"}://${addresses[0]}`;
+  const client = isCluster ? nodeRedis.createCluster({ rootNodes: [{ url }], defaults: options }) : nodeRedis.createClient({ url, ...options });
+  await client.on("error", ignoreError).connect();
+  interceptIncrementReply((socket) => socket.destroy());
+  await assert.rejects(client.incr(key), /Socket closed/);
+}
+
+async function checkDefaults() {
+  await { ioredis: checkDefaultIORedis, "node-redis": checkDefaultNodeRedis }[process.argv[2]](`{${prefix}}`);
+  assert.equal(await (await connect(false)).client.get(`{${prefix}}`), "1");
+}
+
 async function checkUnsplitDeletion(client, keys) {
   for (const key of keys) await client.set(key, "1");
   await assert.rejects(client.multi().del([...keys, "k".repeat(5000)]).execAsPipeline(), /key size/);
@@ -196,5 +220,5 @@ async function runWrites() {
   }
 }
 
-await { commands: checkCommands, burst: checkBurst, scan: checkScan, rounds: runRounds, writes: runWrites }[process.argv[4]]();
+await { commands: checkCommands, defaults: checkDefaults, burst: checkBurst, scan: checkScan, rounds: runRounds, writes: runWrites }[process.argv[4]]();
 process.exit(0);

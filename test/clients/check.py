@@ -1,4 +1,4 @@
-"""Usage: python check.py ENDPOINT_JSON commands|burst|scan|rounds|writes. fixture_test.go runs it."""
+"""Usage: python check.py ENDPOINT_JSON commands|defaults|burst|scan|rounds|writes. fixture_test.go runs it."""
 import asyncio
 import contextlib
 import json
@@ -12,17 +12,23 @@ from redis.backoff import NoBackoff
 
 endpoint = json.loads(sys.argv[1])
 prefix = endpoint["prefix"]
-redis.cluster.ClusterPipeline.ERRORS_ALLOW_RETRY = (redis.exceptions.MovedError,)
+if sys.argv[2] != "defaults":
+    redis.cluster.ClusterPipeline.ERRORS_ALLOW_RETRY = (redis.exceptions.MovedError,)
+
+
+def get_access_options():
+    options = dict(username=endpoint["username"] or None, password=endpoint["password"] or None)
+    if endpoint["caFile"]:
+        options.update(ssl=True, ssl_ca_certs=endpoint["caFile"])
+    return options
 
 
 def connect_client(is_reader, module=redis):
     options = dict(
-        username=endpoint["username"] or None, password=endpoint["password"] or None, decode_responses=True,
+        get_access_options(), decode_responses=True, client_name=None if is_reader else "no-resends",
         socket_connect_timeout=1, socket_timeout=endpoint["readTimeoutSeconds"] if is_reader else 5,
         retry=module.retry.Retry(NoBackoff(), 3 if is_reader else 0),
     )
-    if endpoint["caFile"]:
-        options.update(ssl=True, ssl_ca_certs=endpoint["caFile"])
     nodes = [redis.cluster.ClusterNode(host, int(port)) for host, port in (address.split(":") for address in endpoint["addresses"])]
     if endpoint["isCluster"]:
         return redis.RedisCluster(startup_nodes=nodes, dynamic_startup_nodes=False, reinitialize_steps=1, **options)
@@ -53,7 +59,7 @@ def check_unsplit_deletion(keys):
 def check_watch_connection(key):
     with writer.pipeline() as transaction:
         transaction.watch(key)
-        reader.set(key, "frozen")
+        writer.set(key, "frozen")  # The pool gives it another connection.
         transaction.connection._sock.shutdown(socket.SHUT_RDWR)
         transaction.multi()
         with contextlib.suppress(redis.WatchError):
@@ -116,6 +122,28 @@ def check_commands():
                 raise AssertionError("EXEC was resent after a connection loss")
 
 
+def check_defaults():
+    (host, port), key = endpoint["addresses"][0].split(":"), f"{{{prefix}}}"
+    client = (redis.RedisCluster if endpoint["isCluster"] else redis.Redis)(host, int(port), **get_access_options())
+    assert client.get(key) is None  # The next reply is then not that of a handshake.
+    drop_next_reply()
+    for increment in (
+        lambda: client.incr(key),
+        lambda: client.pipeline(transaction=False).incr(key).execute(),
+        lambda: client.pipeline(transaction=True).incr(key).execute(),
+    ):
+        try:
+            increment()
+        except redis.ResponseError as error:
+            assert 'client_name="no-resends"' in str(error), error
+        else:
+            raise AssertionError("INCR outside ONCE was accepted")
+    assert client.get(key) is None
+    drop_next_reply()
+    assert client.execute_command("ONCE", f"{key}:id", 60, "INCR", key) == 1
+    assert reader.get(key) == "1"
+
+
 def check_burst():
     pipeline, keys = writer.pipeline(transaction=False), [f"{prefix}{index}" for index in range(4000)]
     for key in keys:
@@ -154,4 +182,4 @@ def run_writes():
 
 
 reader, writer = connect_client(is_reader=True), connect_client(is_reader=False)
-{"commands": check_commands, "burst": check_burst, "scan": check_scan, "rounds": run_rounds, "writes": run_writes}[sys.argv[2]]()
+{"commands": check_commands, "defaults": check_defaults, "burst": check_burst, "scan": check_scan, "rounds": run_rounds, "writes": run_writes}[sys.argv[2]]()

@@ -177,6 +177,15 @@ func runChecks(t *testing.T, target endpoint, checks map[string]func(*testing.T,
 	}
 }
 
+func runChecksThroughProxy(t *testing.T, executable string, target endpoint, checks map[string]func(*testing.T, endpoint)) {
+	address := startServer(t, executable, "proxy", "--site=london", "--listen=127.0.0.1:0", "--config", filepath.Join(target.directory, "cluster.toml"))
+	target.Addresses, target.CAFile, target.tlsConfig = []string{address}, "", nil
+	for name, check := range checks {
+		target.Prefix = name
+		t.Run(name+"/proxy", func(t *testing.T) { check(t, target.selectClientKind(false)) })
+	}
+}
+
 func TestClients(t *testing.T) {
 	t.Parallel()
 	executable := buildExecutable(t)
@@ -189,14 +198,8 @@ func TestClients(t *testing.T) {
 		t.Run(fmt.Sprint("tls=", usesTLS), func(t *testing.T) {
 			target := startCluster(t, executable, siteLayout{nodeCount: 3, copyCount: 2, rangeCount: 16, usesTLS: usesTLS})
 			runChecks(t, target, checks)
-			if !usesTLS {
-				return
-			}
-			address := startServer(t, executable, "proxy", "--site=london", "--listen=127.0.0.1:0", "--config", filepath.Join(target.directory, "cluster.toml"))
-			target.Addresses, target.CAFile, target.tlsConfig = []string{address}, "", nil
-			for name, check := range checks {
-				target.Prefix = name
-				t.Run(name+"/proxy", func(t *testing.T) { check(t, target.selectClientKind(false)) })
+			if usesTLS {
+				runChecksThroughProxy(t, executable, target, checks)
 			}
 		})
 	}

@@ -17,19 +17,19 @@ func connectGoRedis(target endpoint, isReader bool) redis.UniversalClient {
 	dial := func(ctx context.Context, _, address string) (net.Conn, error) {
 		return target.dialAddress(ctx, address, target.tlsConfig)
 	}
-	timeout, retryCount := 5*time.Second, -1
+	timeout, retryCount, name := 5*time.Second, -1, "no-resends"
 	if isReader {
-		timeout, retryCount = time.Duration(target.ReadTimeoutSeconds)*time.Second, 3
+		timeout, retryCount, name = time.Duration(target.ReadTimeoutSeconds)*time.Second, 3, ""
 	}
 	if target.IsCluster {
 		return redis.NewClusterClient(&redis.ClusterOptions{
 			Addrs: target.Addresses, Username: target.Username, Password: target.Password, TLSConfig: target.tlsConfig,
-			ReadTimeout: timeout, MaxRedirects: retryCount, ClusterStateReloadInterval: time.Second, Dialer: dial, RouteRandomly: isReader,
+			ReadTimeout: timeout, MaxRedirects: retryCount, ClientName: name, ClusterStateReloadInterval: time.Second, Dialer: dial, RouteRandomly: isReader,
 		})
 	}
 	return redis.NewClient(&redis.Options{
 		Addr: target.Addresses[0], Username: target.Username, Password: target.Password, TLSConfig: target.tlsConfig,
-		ReadTimeout: timeout, MaxRetries: retryCount, Dialer: dial,
+		ReadTimeout: timeout, MaxRetries: retryCount, ClientName: name, Dialer: dial,
 	})
 }
 

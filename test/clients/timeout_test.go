@@ -94,7 +94,7 @@ func checkFailedWrites(t *testing.T, executable string, usesTLS bool, batchCount
 	}
 	issuer := redis.NewClient(&redis.Options{
 		Addr: target.Addresses[1], Username: target.Username, Password: target.Password, TLSConfig: target.tlsConfig,
-		ReadTimeout: rerouteTimeout, MaxRetries: -1, PoolSize: len(writers) * len(roundKeys),
+		ReadTimeout: rerouteTimeout, MaxRetries: -1, ClientName: "no-resends", PoolSize: len(writers) * len(roundKeys),
 	})
 	defer issuer.Close()
 	writeAsIssuer := newGoBatchWriter(func(key, value string) error { return issuer.Set(t.Context(), key, value, 0).Err() })

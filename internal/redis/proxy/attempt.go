@@ -23,6 +23,7 @@ type attempt struct {
 	firstError            []byte
 
 	isClockRequest   bool
+	isOriginRequest  bool
 	isLinkRequired   bool
 	unreachableNodes []*node
 
@@ -43,6 +44,7 @@ func (a *attempt) needsReplies() bool {
 }
 
 func (l *link) sendAttempt(a *attempt) {
+	l.relayOrigin(a.requests[len(a.requests)-1]) // A dry run ends its batch.
 	if len(l.attempts) == 0 {
 		l.recordProgress()
 		l.isWaiting.Store(true)
@@ -82,7 +84,7 @@ func (s *session) handleReply(l *link, reply []byte, isRejected bool) (isExpecte
 		s.stopInput()
 	}
 	a := l.attempts[0]
-	if (a.isClockRequest || a.followsDeadline) && !isRejected && protocol.ClassifyReply(reply) == protocol.Unauthenticated {
+	if (a.isClockRequest || a.isOriginRequest || a.followsDeadline) && !isRejected && protocol.ClassifyReply(reply) == protocol.Unauthenticated {
 		l.removalReply = reply
 	}
 	if a.isClockRequest { // A write follows it.

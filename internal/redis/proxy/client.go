@@ -9,6 +9,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/redis/resp"
 )
 
 // clientState is the state of a client's connection that RESET clears.
@@ -19,8 +20,10 @@ type clientState struct {
 	isBulkUser bool
 	// clientDeadline is the argument of CLIENT DEADLINE, or zero.
 	clientDeadline time.Duration
+	// libraryName outlasts RESET.
+	libraryName string
 	// A library that has pipelined a write gets refusals that it does not resend, as from a node.
-	isLibrary, hasPipelinedWrite bool
+	hasPipelinedWrite bool
 	// isCachingRequested refuses the command or transaction after CLIENT CACHING YES, as a node does.
 	isCachingRequested bool
 	transaction        *transaction
@@ -101,7 +104,7 @@ func (s *session) handleReset([][]byte) error {
 	s.endWatch()
 	s.waitUntil(func() bool { return len(s.calls) == 0 })
 	hadCredentials := s.identity.hasCredentials
-	if s.clientState = (clientState{identity: identity{protocol: 2}}); hadCredentials {
+	if s.clientState = (clientState{identity: identity{protocol: 2}, libraryName: s.libraryName}); hadCredentials {
 		s.updateReadDeadline()
 	}
 	s.answerLocally(command.AppendStatus(nil, "RESET"))
@@ -119,7 +122,9 @@ func (s *session) handleClient(arguments [][]byte) error {
 			s.name = string(arguments[2])
 		}
 	case subcommand == "SETINFO" && len(arguments) == 4 && command.NormalizeOption(arguments[2]) == "LIB-NAME":
-		s.isLibrary = len(arguments[3]) > 0
+		if err := resp.SetClientAttribute(&s.libraryName, arguments[3]); err != nil {
+			return err
+		}
 		return s.acknowledgeCommand()
 	case subcommand == "PRIORITY":
 		return s.handleClientPriority(arguments)

@@ -97,7 +97,7 @@ func (n *fakeNode) serveConnection(socket net.Conn) {
 			connection.queueReply(encodeLines("-CLUSTERDOWN a majority of the voters is unreachable"))
 		case n.isLoginRefused.Load():
 			connection.queueReply(encodeLines("-NOAUTH Authentication required."))
-		case strings.HasPrefix(received.text, "CLIENT DEADLINE") && n.removedUser.Load() != nil && *n.removedUser.Load() == userName:
+		case words[0] == "CLIENT" && (words[1] == "DEADLINE" || words[1] == "ORIGIN") && n.removedUser.Load() != nil && *n.removedUser.Load() == userName:
 			connection.queueReply(encodeLines("-NOAUTH the user was removed"))
 			_ = socket.(*net.TCPConn).CloseWrite()
 			_, _ = io.Copy(io.Discard, socket)
@@ -106,6 +106,8 @@ func (n *fakeNode) serveConnection(socket net.Conn) {
 			connection.queueReply(encodeLines("+LOW"))
 		case received.text == "CLIENT PRIORITY":
 			connection.queueReply(encodeLines("+NORMAL"))
+		case strings.HasPrefix(received.text, "CLIENT ORIGIN"): // As in release b1d367f.
+			connection.queueReply(encodeLines("-ERR unknown subcommand"))
 		case words[0] == "HELLO":
 			if connection.queueReply(encodeLines("*0")); len(words) > 3 {
 				userName = words[3]

@@ -14,6 +14,7 @@ import (
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/resp"
 	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/writerule"
 )
 
 const (
@@ -63,6 +64,8 @@ type link struct {
 	attempts   []*attempt
 	isRejected bool
 	hasFailed  bool
+	// origin is the last that relayOrigin has sent.
+	origin writerule.Origin
 	// removalReply is the NOAUTH after which the node runs no further command of the link, or nil.
 	removalReply []byte
 	// largeReplyAt is the time of the last reply above maxRetainedSize.

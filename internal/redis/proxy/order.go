@@ -10,6 +10,7 @@ import (
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/resp"
+	"github.com/leasekv/leasekv/internal/redis/writerule"
 )
 
 // A session's unanswered requests for one slot are either one readBatch, which any node may answer as a whole, or
@@ -30,6 +31,7 @@ type request struct {
 	payload      []byte
 	skippedCount int
 	isWrite      bool
+	origin       writerule.Origin
 	// isDryRun makes the first error among the skipped replies answer the request.
 	isDryRun bool
 	// timeout counts from startedAt.
@@ -127,6 +129,9 @@ func (s *session) selectOrderedNode(slot topology.Slot, tried []*node) *node {
 
 // submitRequest may wait for the earlier requests of the slot. If required is not nil, the request must use that link.
 func (s *session) submitRequest(r request, required *link) {
+	if r.needsOrigin() {
+		r.origin = s.getOrigin()
+	}
 	r.call.memorySize += len(r.payload) + requestOverhead
 	s.addMemoryUsage(len(r.payload) + requestOverhead)
 	if r.slot != noSlot && !s.hasPipelinedWrite {

@@ -261,7 +261,7 @@ func (s *session) answerRequest(r request, reply []byte) {
 		if reply = first.replies[0]; first.merge != nil {
 			reply = first.merge(first.replies)
 		}
-		if s.isLibrary && s.hasPipelinedWrite {
+		if s.libraryName != "" && s.hasPipelinedWrite {
 			reply = protocol.ForbidResend(reply)
 		}
 		if s.lastKeyRequest.call == first {

@@ -104,7 +104,11 @@ func (c *connection) authorizeCommand(spec *command.Spec, arguments [][]byte) er
 			return err
 		}
 	}
-	if err := c.checkPermissions(spec, arguments); err != nil {
+	err := c.checkPermissions(spec, arguments)
+	if err == nil {
+		err = c.checkWriteRules(spec)
+	}
+	if err != nil {
 		return c.denyCommand(spec.Name, err)
 	}
 	return nil

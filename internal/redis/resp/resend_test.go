@@ -13,11 +13,10 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/redis/command"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 func (s *testSite) refuseRequests(t *testing.T, count int, reply []byte) {
@@ -157,15 +156,29 @@ func (c closingConnection) Write(data []byte) (int, error) {
 	return size, err
 }
 
-func TestDefaultGoRedisDebitsOnceAfterLostReply(t *testing.T) {
-	hasClosed := new(atomic.Bool)
-	client := redis.NewClient(&redis.Options{Addr: startSite(t, Options{}).addresses[0], Dialer: func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := new(net.Dialer).DialContext(ctx, network, address)
-		return closingConnection{connection, hasClosed}, err
-	}})
-	defer func() { require.NoError(t, client.Close()) }()
-	client.IncrBy(t.Context(), "spent", 70)
-	spent, err := client.Get(t.Context(), "spent").Result()
-	require.NoError(t, err)
-	assert.Equal(knownissue.ExpectFailure(t, "default-client-resends"), "70", spent)
+// The cases that debit twice are those outside the assumption on clients in docs/guarantees.md.
+func TestDefaultGoRedisDebitsTwiceOnlyIfItCannotBeRefused(t *testing.T) {
+	for name, test := range map[string]struct {
+		attributes []security.Attribute
+		hidesName  bool
+		expected   string
+	}{
+		"new user":                      {[]security.Attribute{security.AttributeRefuseResends}, false, ""},
+		"hidden name with require_once": {[]security.Attribute{security.AttributeRequireOnce}, true, ""},
+		"hidden name":                   {[]security.Attribute{security.AttributeRefuseResends}, true, "140"},
+		"user without attributes":       {nil, false, "140"},
+	} {
+		hasClosed := new(atomic.Bool)
+		client := redis.NewClient(&redis.Options{
+			Addr: startSite(t, Options{Users: createWriter(t, test.attributes...)}).addresses[0], Password: "default-password", DisableIdentity: test.hidesName,
+			Dialer: func(ctx context.Context, network, address string) (net.Conn, error) {
+				connection, err := new(net.Dialer).DialContext(ctx, network, address)
+				return closingConnection{connection, hasClosed}, err
+			},
+		})
+		err := client.IncrBy(t.Context(), "spent", 70).Err()
+		require.Equal(t, test.expected == "", redis.HasErrorPrefix(err, "NOPERM"), "%s: %v", name, err)
+		require.Equal(t, test.expected, client.Get(t.Context(), "spent").Val(), name)
+		require.NoError(t, client.Close())
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/redis/writerule"
 )
 
 // compatibleVersion is the Redis version that HELLO and INFO report. Clients select commands by it.
@@ -14,10 +15,12 @@ const compatibleVersion = "8.8.0"
 
 const maxClientNameSize = 256
 
-// session is the state of a connection that RESET clears.
+// session is the state of a connection that RESET clears, except for the library.
 type session struct {
 	protocol                          int
 	name, libraryName, libraryVersion string
+	// relayedOrigin is set by CLIENT ORIGIN.
+	relayedOrigin writerule.Origin
 	// isCachingRequested refuses the command or transaction after CLIENT CACHING YES. Clients ignore the error
 	// of CLIENT CACHING itself, and would cache the next reply without ever receiving an invalidation.
 	isCachingRequested bool
@@ -58,6 +61,7 @@ var clientSubcommands = subcommands{
 	"TRACKING": {-3, (*connection).handleClientTracking},
 	"CACHING":  {3, (*connection).handleClientCaching},
 	"CLOCK":    {-2, (*connection).handleClientClock},
+	"ORIGIN":   {4, (*connection).handleClientOrigin},
 	"DEADLINE": {3, (*connection).handleClientDeadline},
 	"PRIORITY": {-2, (*connection).handleClientPriority},
 	// The server evicts neither keys nor clients, so these have nothing to turn off.
@@ -117,7 +121,7 @@ func (c *connection) handleHello(arguments [][]byte) error {
 	for index := 2; index < len(arguments); index += 2 {
 		switch option := command.NormalizeOption(arguments[index]); {
 		case option == "SETNAME" && index+1 < len(arguments):
-			if err = setClientAttribute(&name, arguments[index+1]); err != nil {
+			if err = SetClientAttribute(&name, arguments[index+1]); err != nil {
 				return err
 			}
 		case option == "AUTH" && index+2 < len(arguments):
@@ -164,7 +168,7 @@ func (c *connection) handleQuit(arguments [][]byte) error {
 
 func (c *connection) resetSession() {
 	c.endTransaction()
-	c.session = session{protocol: 2}
+	c.session = session{protocol: 2, libraryName: c.libraryName, libraryVersion: c.libraryVersion}
 }
 
 func (c *connection) handleReset([][]byte) error {
@@ -190,7 +194,8 @@ func (c *connection) handleClientGetName([][]byte) error {
 	return nil
 }
 
-func setClientAttribute(attribute *string, value []byte) error {
+// SetClientAttribute validates and stores the name of a connection or of its library.
+func SetClientAttribute(attribute *string, value []byte) error {
 	if len(value) > maxClientNameSize {
 		return protocol.NewLimitError("client name size", len(value), maxClientNameSize)
 	}
@@ -202,7 +207,7 @@ func setClientAttribute(attribute *string, value []byte) error {
 }
 
 func (c *connection) handleClientSetName(arguments [][]byte) error {
-	if err := setClientAttribute(&c.name, arguments[2]); err != nil {
+	if err := SetClientAttribute(&c.name, arguments[2]); err != nil {
 		return err
 	}
 	return c.acknowledgeCommand(arguments)
@@ -214,7 +219,7 @@ func (c *connection) handleClientSetInfo(arguments [][]byte) error {
 	if attribute == nil {
 		return fmt.Errorf("ERR Unrecognized option '%.128s'", arguments[2])
 	}
-	if err := setClientAttribute(attribute, arguments[3]); err != nil {
+	if err := SetClientAttribute(attribute, arguments[3]); err != nil {
 		return err
 	}
 	return c.acknowledgeCommand(arguments)

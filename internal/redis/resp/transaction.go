@@ -23,6 +23,8 @@ type transaction struct {
 	argumentCount, size int
 	memorySize          int
 	isAborted           bool
+	// ruleViolation is repeated by EXEC, whose error is the only one that libraries show.
+	ruleViolation error
 }
 
 // watchSet holds the keys watched since the last EXEC, DISCARD or UNWATCH.
@@ -107,6 +109,9 @@ func (c *connection) handleExec([][]byte) error {
 		return command.Error("ERR EXEC without MULTI")
 	}
 	defer c.endTransaction()
+	if err := c.transaction.ruleViolation; err != nil {
+		return command.Error(protocol.AbortPrefix + err.Error())
+	}
 	if c.transaction.isAborted {
 		return command.Error("EXECABORT Transaction discarded because of previous errors.")
 	}

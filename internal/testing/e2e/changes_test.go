@@ -84,7 +84,7 @@ func TestChangesAndExportCommands(t *testing.T) {
 	access, err := cluster.LoadClientAccess(security.ApplicationUserName)
 	require.NoError(t, err)
 	node, ctx, cursorPath := cluster.Nodes[0], t.Context(), filepath.Join(t.TempDir(), "cursor.json")
-	client := redis.NewClient(&redis.Options{Addr: node.ClientAddress, TLSConfig: access.TLSConfig, Username: access.UserName, Password: access.Password, ReadTimeout: 10 * time.Second})
+	client := redis.NewClient(&redis.Options{Addr: node.ClientAddress, TLSConfig: access.TLSConfig, Username: access.UserName, Password: access.Password, MaxRetries: -1, ClientName: "no-resends", ReadTimeout: 10 * time.Second})
 	defer client.Close()
 	restartNode := func(whileStopped func()) {
 		require.NoError(t, cluster.KillNode(ctx, node.Name))

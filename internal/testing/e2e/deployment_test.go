@@ -209,7 +209,7 @@ func (d *deployment) connectToNode(name string) *redis.Client {
 	require.NoError(d.t, err)
 	client := redis.NewClient(&redis.Options{
 		Addr: configuration.Cluster.FindNode(name).ClientAddress, TLSConfig: access.TLSConfig, Username: access.UserName, Password: access.Password,
-		MaxRetries: -1, ReadTimeout: 10 * time.Second,
+		MaxRetries: -1, ClientName: "no-resends", ReadTimeout: 10 * time.Second,
 	})
 	d.t.Cleanup(func() { require.NoError(d.t, client.Close()) })
 	return client

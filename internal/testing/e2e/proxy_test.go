@@ -47,7 +47,7 @@ func TestProxyWithTLSAndUsers(t *testing.T) {
 	connect := func(userName, passwordOwner string, protocol int) *redis.Client {
 		access, err := security.LoadClientAccess(d.directory, passwordOwner)
 		require.NoError(t, err)
-		options := &redis.Options{Addr: address, TLSConfig: access.TLSConfig, Protocol: protocol, MaxRetries: -1, ReadTimeout: 10 * time.Second}
+		options := &redis.Options{Addr: address, TLSConfig: access.TLSConfig, Protocol: protocol, MaxRetries: -1, ClientName: "no-resends", ReadTimeout: 10 * time.Second}
 		if userName != "" {
 			options.Username, options.Password = userName, access.Password
 		}

@@ -67,7 +67,7 @@ func (c *recoveryCluster) runPipeline(name, command, prefix string, arguments ..
 	access, err := c.LoadClientAccess(security.ApplicationUserName)
 	require.NoError(c.t, err)
 	client := redis.NewClient(&redis.Options{
-		Addr: c.getNode(name).ClientAddress, MaxRetries: -1, ReadTimeout: 10 * time.Second,
+		Addr: c.getNode(name).ClientAddress, MaxRetries: -1, ClientName: "no-resends", ReadTimeout: 10 * time.Second,
 		TLSConfig: access.TLSConfig, Username: access.UserName, Password: access.Password,
 	})
 	defer client.Close()

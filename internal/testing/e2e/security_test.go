@@ -117,7 +117,7 @@ func (d *secureDeployment) loadAccess(t *testing.T, userName string) security.Cl
 func (d *secureDeployment) connectWithAccess(t *testing.T, nodeName string, access security.ClientAccess) *redis.Client {
 	t.Helper()
 	client := redis.NewClient(&redis.Options{
-		Addr: d.cluster.FindNode(nodeName).ClientAddress, MaxRetries: -1, DialerRetries: 1, ReadTimeout: 10 * time.Second,
+		Addr: d.cluster.FindNode(nodeName).ClientAddress, MaxRetries: -1, ClientName: "no-resends", DialerRetries: 1, ReadTimeout: 10 * time.Second,
 		TLSConfig: access.TLSConfig, Username: access.UserName, Password: access.Password,
 	})
 	t.Cleanup(func() { require.NoError(t, client.Close()) })
