@@ -34,6 +34,8 @@ type changeEvent struct {
 	*membership.Progress
 	NewNode     *topology.Node `json:"new_node,omitempty"`
 	RemovedNode *topology.Node `json:"removed_node,omitempty"`
+	// RevocationStep accompanies RemovedNode in a cluster with TLS.
+	RevocationStep string `json:"revocation_step,omitempty"`
 }
 
 // runChange requests the placement that getTarget returns. command identifies the change, so that repeating an
@@ -67,13 +69,16 @@ func (f *changeFlags) runRequest(ctx context.Context, output io.Writer, request 
 			if !cluster.IsNewerThan(written) {
 				return nil
 			}
+			// The revocation is first, because only the old file makes a repeated command find the removed nodes.
+			removals, err := revokeRemovedNodes(configuration.CredentialsDirectory, written, cluster)
+			if err != nil {
+				return wrapConfigUpdateError(err, security.GetRevocationListPath(configuration.CredentialsDirectory), cluster, "run leasekv node resume")
+			}
 			if err := f.updateFile(cluster); err != nil {
 				return wrapConfigUpdateError(err, f.ConfigPath, cluster, "run leasekv node resume")
 			}
-			for _, node := range written.Nodes {
-				if cluster.GetNode(node.ID) == nil {
-					printEvent(changeEvent{RemovedNode: &node})
-				}
+			for _, removal := range removals {
+				printEvent(removal)
 			}
 			for _, node := range cluster.Nodes {
 				if written.GetNode(node.ID) == nil {
@@ -115,7 +120,7 @@ func (f *changeFlags) formatEvent(event changeEvent, configuration *config.Confi
 		}
 		return fmt.Sprintf("node %s has ID %d: copy %s to its host, and start it with an empty data directory", name, event.NewNode.ID, files)
 	case event.RemovedNode != nil:
-		return fmt.Sprintf("node %s with ID %d is removed: stop it and delete its data directory", event.RemovedNode.Name, event.RemovedNode.ID)
+		return strings.TrimSpace(fmt.Sprintf("node %s with ID %d is removed: stop it and delete its data directory\n%s", event.RemovedNode.Name, event.RemovedNode.ID, event.RevocationStep))
 	case event.IsDone:
 		return fmt.Sprintf("version %d: done", event.Version)
 	}

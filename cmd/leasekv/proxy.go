@@ -15,7 +15,7 @@ import (
 )
 
 type proxyCommand struct {
-	ConfigPath      string        `name:"config" default:"cluster.toml" help:"Configuration of the cluster. Of the credentials, only ca.crt is needed."`
+	ConfigPath      string        `name:"config" default:"cluster.toml" help:"Configuration of the cluster. Of the credentials, only ca.crt and ca.crl are needed."`
 	Site            string        `required:"" placeholder:"SITE" help:"Site whose nodes answer."`
 	ListenAddress   string        `name:"listen" default:"127.0.0.1:6379" placeholder:"ADDRESS" help:"[HOST]:PORT for the application (default: ${default})."`
 	FallbackSites   []string      `name:"fallback" xor:"fallback" placeholder:"SITE" help:"Sites that answer when --site cannot, in order (default: the two nearest)."`
@@ -77,8 +77,9 @@ func (c *proxyCommand) buildOptions() (options proxy.Options, err error) {
 		options.FallbackSites = []string{}
 	}
 	if directory := configuration.CredentialsDirectory; directory != "" {
-		options.GetTLSConfig = func() (*tls.Config, error) { return security.LoadClientTLSConfig(directory) }
-		_, err = options.GetTLSConfig()
+		if options.GetTLSConfig, err = security.NewClientTLSLoader(directory); err == nil {
+			_, err = options.GetTLSConfig()
+		}
 	}
 	return options, err
 }

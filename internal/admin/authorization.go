@@ -33,7 +33,7 @@ func isNodeUser(userName string) bool { return strings.HasPrefix(userName, nodeU
 
 // getMemberName returns the member whose certificate the request has, or the empty string.
 func (g Guard) getMemberName(request *http.Request) string {
-	if request.TLS != nil {
+	if request.TLS != nil && (g.CheckRevocation == nil || g.CheckRevocation(*request.TLS) == nil) {
 		if nodeName := security.GetPeerName(*request.TLS); nodeName != "" && g.IsMember(nodeName) {
 			return nodeName
 		}

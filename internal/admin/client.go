@@ -197,7 +197,7 @@ func (c *Client) openResponse(ctx context.Context, method, path string, body any
 		request.SetBasicAuth(c.access.UserName, c.access.Password)
 	}
 	// The transport ignores proxy variables, and keeps no idle connection that a node restart could invalidate.
-	httpClient := http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: c.access.TLSConfig}}
+	httpClient := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialTLSContext: c.access.DialContext}}
 	response, err := httpClient.Do(request)
 	if err != nil {
 		return nil, err

@@ -51,7 +51,7 @@ func ListFindings(cluster *topology.Cluster, nodes []NodeReport) []Finding {
 		}
 		set.addItem(status.VersionMismatch, node.Release, node.Name)
 		if node.AuthorityDigest != "" {
-			set.addItem(status.CertificateMismatch, "ca.crt has the digest "+node.AuthorityDigest, node.Name)
+			set.addItem(status.CertificateMismatch, "ca.crt and ca.crl have the digest "+node.AuthorityDigest, node.Name)
 		}
 		for _, problem := range node.Problems {
 			if !isConsequence(problem, node, nodesByName[problem.Peer]) {

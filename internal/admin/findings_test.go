@@ -104,7 +104,7 @@ func TestFindingsNameOnlyTheCause(t *testing.T) {
 		},
 		"another CA": {
 			func(c diagnosedCluster) { c["a-0"].AuthorityDigest, c["b-0"].AuthorityDigest = "01", "02" },
-			[]string{"certificate_mismatch [{[a-0] ca.crt has the digest 01} {[b-0] ca.crt has the digest 02}]"},
+			[]string{"certificate_mismatch [{[a-0] ca.crt and ca.crl have the digest 01} {[b-0] ca.crt and ca.crl have the digest 02}]"},
 		},
 	} {
 		t.Run(name, func(t *testing.T) { require.Equal(t, test.expected, listFindingLines(t, test.applyFault)) })

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -23,6 +24,8 @@ type Guard struct {
 	CheckUsersConfirmed func(deadline time.Time) error
 	// IsMember reports whether a node is in the cluster. The certificate of a removed node grants nothing.
 	IsMember func(nodeName string) bool
+	// CheckRevocation, unless it is nil, ends the rights of a member's certificate on a connection that is already open.
+	CheckRevocation func(tls.ConnectionState) error
 	// IsLoopback says that the port listens on a loopback address.
 	IsLoopback bool
 	// DataPaths take POST requests of users with keys. Their handlers authorize them.

@@ -39,6 +39,7 @@ func (s *server) buildStatus(getProtocol func(*replica.Engine) status.Protocol) 
 	}
 	if s.credentials != nil {
 		result.CertificateExpirySeconds = s.credentials.GetExpiry().Unix()
+		result.ClientPortCertificateExpirySeconds = s.credentials.GetClientPortExpirySeconds()
 		result.AuthorityDigest = s.credentials.GetAuthorityDigest()
 	}
 	result.Settings, result.AdminCounts = s.describeSettings(), s.auditor.GetCounts()

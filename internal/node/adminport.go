@@ -33,6 +33,7 @@ func (s *server) serveAdmin() (func() error, error) {
 	}
 	if s.credentials != nil {
 		guard.Users, guard.CheckUsersConfirmed = s.credentials.GetUsers(), s.checkAdminUsersConfirmed
+		guard.CheckRevocation = s.credentials.CheckRevocation
 		listener = tls.NewListener(listener, s.credentials.GetAdminListenerConfig())
 	}
 	self := admin.Target{DeploymentID: s.options.Config.DeploymentID, NodeName: s.self.Name}

@@ -49,6 +49,7 @@ func (s *server) openTransport() (_ func() error, err error) {
 	if s.credentials != nil {
 		options.TLS = &transport.TLSOptions{
 			GetServerConfig: s.credentials.GetPeerServerConfig, GetClientConfig: s.credentials.GetPeerClientConfig, GetPeerName: security.GetPeerName,
+			CheckRevocation: s.credentials.CheckRevocation,
 		}
 	}
 	s.transport, err = transport.Listen(options)

@@ -72,7 +72,7 @@ func (e Endpoint) OpenResponse(ctx context.Context, method, path string, body an
 		request.SetBasicAuth(e.Access.UserName, e.Access.Password)
 	}
 	// The transport ignores proxy variables, and keeps no idle connection that a node restart could invalidate.
-	httpClient := http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: e.Access.TLSConfig}}
+	httpClient := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialTLSContext: e.Access.DialContext}}
 	response, err := httpClient.Do(request)
 	if err != nil {
 		return nil, err

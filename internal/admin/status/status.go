@@ -31,7 +31,9 @@ type Node struct {
 	ClockStepCount           uint64    `json:"clock_step_count"`
 	ReadLatency              Histogram `json:"read_latency"`
 	WriteLatency             Histogram `json:"write_latency"`
-	// AuthorityDigest identifies the CA certificates that the node trusts. It is empty without TLS.
+	// ClientPortCertificateExpirySeconds is a Unix time, or zero without a separate certificate for the client ports.
+	ClientPortCertificateExpirySeconds int64 `json:"client_port_certificate_expiry_timestamp_seconds"`
+	// AuthorityDigest identifies the CA certificates that the node trusts, and the revocations that it knows. It is empty without TLS.
 	AuthorityDigest string `json:"ca_digest,omitempty"`
 	// Build has the commit, toolchain and platform of the binary.
 	Build       string `json:"build"`

@@ -1,10 +1,13 @@
 package security
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
+	"net"
 	"strings"
 
+	"github.com/leasekv/leasekv/internal/base/revocation"
 	"github.com/leasekv/leasekv/internal/base/textfile"
 )
 
@@ -15,6 +18,18 @@ type ClientAccess struct {
 	TLSConfig *tls.Config
 	UserName  string
 	Password  string
+}
+
+// DialContext connects to a client or admin port. The connection closes once the node's certificate is revoked.
+func (a ClientAccess) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	if a.TLSConfig == nil {
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	connection, err := (&tls.Dialer{Config: a.TLSConfig}).DialContext(ctx, network, address)
+	if err == nil {
+		revocation.CloseWhenRevoked(connection.(*tls.Conn), a.TLSConfig.VerifyConnection)
+	}
+	return connection, err
 }
 
 // LoadClientAccess reads the CA bundle and the password file of userName from a credentials directory.
@@ -50,17 +65,26 @@ func LoadNodeAccess(directory, nodeName string) (ClientAccess, error) {
 	return ClientAccess{TLSConfig: tlsConfig}, err
 }
 
-// LoadClientTLSConfig returns a configuration that trusts the CA bundle of a credentials directory.
+// LoadClientTLSConfig returns a configuration that trusts the CA bundle of a credentials directory. Its VerifyConnection
+// follows the revocation list, and is the argument of revocation.CloseWhenRevoked.
 func LoadClientTLSConfig(directory string) (*tls.Config, error) {
-	bundle, err := textfile.Read(GetBundlePath(directory))
-	if err != nil {
-		return nil, fmt.Errorf("read the CA bundle: %w", err)
-	}
-	roots, err := parseBundle(GetBundlePath(directory), bundle)
+	loadConfig, err := NewClientTLSLoader(directory)
 	if err != nil {
 		return nil, err
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: roots}, nil
+	return loadConfig()
+}
+
+// NewClientTLSLoader returns a LoadClientTLSConfig whose results share one revocation list. Each call reads the CA bundle.
+func NewClientTLSLoader(directory string) (func() (*tls.Config, error), error) {
+	revocations, err := revocation.Load(getRevocationFiles(directory))
+	return func() (*tls.Config, error) {
+		bundle, err := readCertificates(GetBundlePath(directory))
+		if err != nil {
+			return nil, fmt.Errorf("read the CA bundle: %w", err)
+		}
+		return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: newPool(bundle), VerifyConnection: revocations.VerifyConnection}, nil
+	}, err
 }
 
 // readPassword returns the only non-blank line of the file at path. Its errors omit the content.

@@ -15,7 +15,7 @@ func TestCertificateOfExternalAuthorityIsKept(t *testing.T) {
 
 	require.NoError(t, os.WriteFile(GetNodeCertificatePath(directory, node.Name), expected, 0o600))
 	require.NoError(t, IssueNodeCertificate(directory, node))
-	require.NoError(t, os.Remove(getAuthorityPath(directory)))
+	require.NoError(t, os.Remove(NodeCertificate.getAuthorityPath(directory)))
 	require.NoError(t, IssueNodeCertificate(directory, node))
 	require.Equal(t, expected, readTestFile(t, GetNodeCertificatePath(directory, node.Name)))
 

@@ -5,15 +5,14 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/revocation"
 	"github.com/leasekv/leasekv/internal/base/textfile"
 )
 
@@ -26,13 +25,16 @@ const (
 // Credentials holds the certificate, the trusted CAs and the users of one node. It is safe for concurrent use.
 // The tls.Config values that it returns follow reloads, and belong to the caller.
 type Credentials struct {
-	directory string
-	nodeName  string
-	identity  atomic.Pointer[identity]
-	users     *Users
+	directory   string
+	nodeName    string
+	identity    atomic.Pointer[identity]
+	users       *Users
+	revocations *revocation.List
+	// clientPortCertificate is nil without that file.
+	clientPortCertificate atomic.Pointer[tls.Certificate]
 
-	reloadMutex  sync.Mutex
-	usersContent []byte
+	reloadMutex                     sync.Mutex
+	usersContent, clientPortContent []byte
 	// usersMutex serializes the changes of users. It is not held during a read of a file.
 	usersMutex         sync.Mutex
 	areUsersReplicated bool
@@ -41,7 +43,7 @@ type Credentials struct {
 // identity is an immutable certificate with the CAs that it has been verified against.
 type identity struct {
 	certificate               tls.Certificate
-	roots                     *x509.CertPool
+	roots, clientPortRoots    *x509.CertPool
 	expiry                    time.Time // The earliest in the chain.
 	bundleContent, keyContent []byte
 }
@@ -57,21 +59,33 @@ func LoadCredentials(directory, nodeName string) (*Credentials, error) {
 
 // LoadIdentity is LoadCredentials without the users, which the caller adds with Reload or SetReplicatedUsers.
 func LoadIdentity(directory, nodeName string) (*Credentials, error) {
-	credentials := &Credentials{directory: directory, nodeName: nodeName, users: newEmptyUsers()}
+	revocations, err := revocation.Load(getRevocationFiles(directory))
+	if err != nil {
+		return nil, err
+	}
+	credentials := &Credentials{directory: directory, nodeName: nodeName, users: newEmptyUsers(), revocations: revocations}
 	if _, err := credentials.reloadIdentity(); err != nil {
 		return nil, err
 	}
 	return credentials, nil
 }
 
-// Reload reads the files again, and reports whether it applied a change. The certificate with the CA bundle, and
-// the users, each keep their previous state if their files are invalid.
+// Reload reads the files again, and reports whether it applied a change. The certificate with the CA bundle, that
+// of the client port, and the users each keep their previous state if their files are invalid.
 func (c *Credentials) Reload() (isChanged bool, err error) {
 	c.reloadMutex.Lock()
 	defer c.reloadMutex.Unlock()
 	isIdentityChanged, identityErr := c.reloadIdentity()
 	areUsersChanged, usersErr := c.reloadUsers()
-	return isIdentityChanged || areUsersChanged, errors.Join(identityErr, usersErr)
+	isClientPortChanged, clientPortErr := c.reloadClientPortCertificate()
+	return isIdentityChanged || areUsersChanged || isClientPortChanged, errors.Join(identityErr, usersErr, clientPortErr)
+}
+
+func (c *Credentials) checkOwnRevocation(own *identity) error {
+	if err := c.revocations.CheckCertificates(own.certificate.Leaf); err != nil {
+		return fmt.Errorf("%s: %w; a member gets a new one from leasekv cert issue", GetNodeCertificatePath(c.directory, c.nodeName), err)
+	}
+	return nil
 }
 
 func (c *Credentials) reloadIdentity() (isChanged bool, err error) {
@@ -84,17 +98,19 @@ func (c *Credentials) reloadIdentity() (isChanged bool, err error) {
 	}
 	if current := c.identity.Load(); current != nil &&
 		bytes.Equal(current.bundleContent, next.bundleContent) && bytes.Equal(current.keyContent, next.keyContent) {
-		return false, nil
+		return false, c.checkOwnRevocation(current)
 	}
-	if next.roots, err = parseBundle(bundlePath, next.bundleContent); err != nil {
+	bundle, err := revocation.ParsePEM(bundlePath, next.bundleContent, x509.ParseCertificate)
+	if err != nil {
 		return false, err
 	}
-	if next.certificate, err = tls.X509KeyPair(next.keyContent, next.keyContent); err != nil {
-		return false, fmt.Errorf("%s: %w", path, err)
+	next.roots, next.clientPortRoots = newPool(NodeCertificate.selectAuthorities(bundle)), newPool(bundle)
+	var chain []*x509.Certificate
+	if next.certificate, chain, err = parseKeyPair(path, next.keyContent); err != nil {
+		return false, err
 	}
-	chain, err := x509.ParseCertificates(slices.Concat(next.certificate.Certificate...))
-	if err != nil {
-		return false, fmt.Errorf("%s: %w", path, err)
+	if err := c.checkOwnRevocation(next); err != nil {
+		return false, err
 	}
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
 		if next.expiry, err = verifyNode(chain, next.roots, usage, c.nodeName); err != nil {
@@ -136,23 +152,6 @@ func (c *Credentials) SetReplicatedUsers(entries []UserEntry) error {
 	defer c.usersMutex.Unlock()
 	c.areUsersReplicated = true
 	return c.users.Replace(entries)
-}
-
-// parseBundle is strict, unlike CertPool.AppendCertsFromPEM: a truncated bundle must not drop a CA silently.
-func parseBundle(path string, content []byte) (*x509.CertPool, error) {
-	roots, certificateCount := x509.NewCertPool(), 0
-	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
-		certificate, err := x509.ParseCertificate(block.Bytes)
-		if err != nil {
-			return nil, fmt.Errorf("%s: PEM block %d: %w", path, certificateCount+1, err)
-		}
-		roots.AddCert(certificate)
-		certificateCount++
-	}
-	if blockCount := max(1, bytes.Count(content, []byte("-----BEGIN"))); certificateCount != blockCount {
-		return nil, fmt.Errorf("%s has %d complete PEM certificates, expected %d", path, certificateCount, blockCount)
-	}
-	return roots, nil
 }
 
 // WatchFiles reloads every second until ctx ends. It logs each change, and each new error once.

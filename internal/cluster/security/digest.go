@@ -9,12 +9,14 @@ import (
 	"strings"
 )
 
-// GetAuthorityDigest returns a short hash of the trusted CA certificates, without the text around them.
+// GetAuthorityDigest returns a short hash of the trusted CA certificates, without the text around them, and of the
+// revoked serial numbers.
 func (c *Credentials) GetAuthorityDigest() string {
 	digest := sha256.New()
 	for block, rest := pem.Decode(c.identity.Load().bundleContent); block != nil; block, rest = pem.Decode(rest) {
 		digest.Write(block.Bytes)
 	}
+	digest.Write([]byte(strings.Join(c.revocations.ListSerialNumbers(), " ")))
 	return hex.EncodeToString(digest.Sum(nil)[:4])
 }
 

@@ -2,11 +2,16 @@
 //
 // They are files in a credentials directory:
 //
-//	ca.crt                  the trusted CA certificates; for every node and client
-//	users.toml              the users, with password hashes; for every node
-//	nodes/NAME.pem          the certificate and key of a node; for that node only
-//	private/ca.pem          the certificate and key of the issuing CA; for the operator only
-//	private/USER.password   a plaintext password; for the operator and that user only
+//	ca.crt                       the trusted CA certificates; for every node and client
+//	ca.crl                       the revoked certificates, if any; beside every ca.crt
+//	users.toml                   the users, with password hashes; for every node
+//	nodes/NAME.pem               the certificate and key of a node; for that node only
+//	client-port/NAME.pem         the same for its client ports; optional
+//	client-port-ca.crt           the CAs of those alone; for clients that ignore ca.crl
+//	private/ca.pem               the certificate and key of the issuing CA; for the operator only
+//	private/client-port-ca.pem   the same for the client ports
+//	private/issued/NAME.crt      the unexpired certificates of a node, which a revocation needs
+//	private/USER.password        a plaintext password; for the operator and that user only
 package security
 
 import (
@@ -29,15 +34,22 @@ const (
 )
 
 const (
-	publicFileMode       = 0o644
-	privateFileMode      = 0o600
-	privateDirectoryMode = 0o700
-	privateDirectoryName = "private"
-	nodesDirectoryName   = "nodes"
+	publicFileMode          = 0o644
+	privateFileMode         = 0o600
+	privateDirectoryMode    = 0o700
+	privateDirectoryName    = "private"
+	nodesDirectoryName      = "nodes"
+	clientPortDirectoryName = "client-port"
+	issuedDirectoryName     = "issued"
 )
 
 // GetBundlePath returns the path of the trusted CA certificates.
 func GetBundlePath(directory string) string { return filepath.Join(directory, "ca.crt") }
+
+// GetClientPortBundlePath returns the path of the bundle that has only the CAs of client-port certificates.
+func GetClientPortBundlePath(directory string) string {
+	return filepath.Join(directory, "client-port-ca.crt")
+}
 
 // GetUsersPath returns the path of the users file.
 func GetUsersPath(directory string) string { return filepath.Join(directory, "users.toml") }
@@ -50,10 +62,6 @@ func GetNodeCertificatePath(directory, nodeName string) string {
 // GetPasswordPath returns the path of a user's newest plaintext password.
 func GetPasswordPath(directory, userName string) string {
 	return filepath.Join(directory, privateDirectoryName, userName+".password")
-}
-
-func getAuthorityPath(directory string) string {
-	return filepath.Join(directory, privateDirectoryName, "ca.pem")
 }
 
 // CreateDirectory creates a CA, a certificate for each of nodes, and the standard users. It overwrites nothing,
@@ -81,7 +89,7 @@ func populateDirectory(directory string, nodes []topology.Node) error {
 	if err := disk.CreateDirectory(fileSystem, directory, 0o755); err != nil {
 		return err
 	}
-	if err := createAuthority(directory, nil); err != nil {
+	if err := NodeCertificate.createAuthority(directory, nil); err != nil {
 		return err
 	}
 	if err := IssueNodeCertificates(directory, nodes, CertificateOptions{}); err != nil {

@@ -50,9 +50,9 @@ func TestEveryChangeSyncsItsDirectory(t *testing.T) {
 	}
 	directory := filepath.Join(root, "parent", "credentials")
 	requireSynced(CreateDirectory(directory, testNodes))
-	requireSynced(RotateAuthority(directory))
+	requireSynced(NodeCertificate.RotateAuthority(directory))
 	requireSynced(IssueNodeCertificates(directory, testNodes, CertificateOptions{}))
-	requireSynced(RetireAuthorities(directory, testNodes))
+	requireSynced(NodeCertificate.RetireAuthorities(directory, testNodes))
 	requireSynced(EditUsers(directory, newEdit(RotatePassword, ApplicationUserName, "")))
 	requireSynced(EditUsers(directory, newEdit(RemoveUser, ApplicationUserName, "")))
 }

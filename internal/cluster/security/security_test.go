@@ -114,13 +114,12 @@ func TestPeersAreBoundToTheirNameAndCA(t *testing.T) {
 
 func TestCertificateOfTheSameCAWithoutTheNodeUnitIsNotANode(t *testing.T) {
 	directory := createTestDirectory(t)
-	authority, err := loadAuthority(directory)
+	authority, err := NodeCertificate.loadAuthority(directory)
 	require.NoError(t, err)
 	template, err := buildNodeTemplate(testNodes[0], CertificateOptions{})
 	require.NoError(t, err)
 	template.Subject.OrganizationalUnit = nil
-	_, err = writeKeyPair(GetNodeCertificatePath(directory, "a"), template, authority)
-	require.NoError(t, err)
+	writeKeyPair(t, GetNodeCertificatePath(directory, "a"), template, authority)
 	_, err = LoadCredentials(directory, "a")
 	require.ErrorContains(t, err, "as OU")
 }
@@ -153,7 +152,7 @@ func TestInvalidFilesKeepThePreviousCredentials(t *testing.T) {
 		{keyPath, string(readTestFile(t, keyPath)), "is valid only from"},
 		{keyPath, string(key[:len(key)-60]), "private key"},
 		{keyPath, string(readTestFile(t, GetNodeCertificatePath(directory, "b"))), `expected "a"`},
-		{bundlePath, "", "0 complete PEM certificates"},
+		{bundlePath, "", "0 complete PEM blocks"},
 		{bundlePath, string(bundle) + string(bundle[:100]), "expected 2"},
 		{bundlePath, string(readTestFile(t, GetBundlePath(createTestDirectory(t)))), "unknown authority"},
 		{usersPath, "format_version = 1", "no users"},
@@ -175,12 +174,12 @@ func TestCARotationNeverBreaksAHandshake(t *testing.T) {
 	a, b, stale := loadTestCredentials(t, directory, "a"), loadTestCredentials(t, directory, "b"), loadTestCredentials(t, directory, "a")
 	clientConfig, serverConfig := a.GetPeerClientConfig("b"), b.GetPeerServerConfig()
 	for _, step := range []func() error{
-		func() error { return RotateAuthority(directory) },
+		func() error { return NodeCertificate.RotateAuthority(directory) },
 		func() error {
-			require.ErrorContains(t, RetireAuthorities(directory, testNodes), "renew it first")
+			require.ErrorContains(t, NodeCertificate.RetireAuthorities(directory, testNodes), "renew it first")
 			return IssueNodeCertificates(directory, testNodes, CertificateOptions{})
 		},
-		func() error { return RetireAuthorities(directory, testNodes) },
+		func() error { return NodeCertificate.RetireAuthorities(directory, testNodes) },
 	} {
 		require.NoError(t, step())
 		for _, credentials := range []*Credentials{a, b} {

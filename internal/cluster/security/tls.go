@@ -37,15 +37,16 @@ func (c *Credentials) GetPeerClientConfig(peerName string) *tls.Config {
 
 // GetClientListenerConfig returns the configuration of the client port. Clients authenticate with a password.
 func (c *Credentials) GetClientListenerConfig() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: c.getServerCertificate}
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: c.getClientPortCertificate}
 }
 
 // GetAdminListenerConfig returns the configuration of the admin port, where a client certificate is optional.
 func (c *Credentials) GetAdminListenerConfig() *tls.Config {
 	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		config := c.GetClientListenerConfig()
-		config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, c.identity.Load().roots
-		return config, nil
+		return &tls.Config{
+			MinVersion: tls.VersionTLS12, GetCertificate: c.getServerCertificate,
+			ClientAuth: tls.VerifyClientCertIfGiven, ClientCAs: c.identity.Load().roots, VerifyConnection: c.CheckRevocation,
+		}, nil
 	}}
 }
 
@@ -72,8 +73,10 @@ func (c *Credentials) getServerCertificate(*tls.ClientHelloInfo) (*tls.Certifica
 
 func (c *Credentials) newPeerVerifier(usage x509.ExtKeyUsage, expectedName string) func(tls.ConnectionState) error {
 	return func(state tls.ConnectionState) error {
-		_, err := verifyNode(state.PeerCertificates, c.identity.Load().roots, usage, expectedName)
-		return err
+		if _, err := verifyNode(state.PeerCertificates, c.identity.Load().roots, usage, expectedName); err != nil {
+			return err
+		}
+		return c.CheckRevocation(state)
 	}
 }
 
@@ -83,10 +86,7 @@ func verifyNode(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtK
 	if len(chain) == 0 {
 		return time.Time{}, errors.New("the peer sent no certificate")
 	}
-	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
-	for _, intermediate := range chain[1:] {
-		options.Intermediates.AddCert(intermediate)
-	}
+	options := x509.VerifyOptions{Roots: roots, Intermediates: newPool(chain[1:]), KeyUsages: []x509.ExtKeyUsage{usage}}
 	verifiedChains, err := chain[0].Verify(options)
 	if invalid, isInvalid := errors.AsType[x509.CertificateInvalidError](err); isInvalid && invalid.Reason == x509.Expired {
 		// The standard message has the current time, so repeated errors could not be logged only once.

@@ -13,7 +13,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -78,14 +77,11 @@ func ReadUsersFile(directory string) (*UsersFile, error) {
 // EditUsers calls edit with the users file, which has no entries if it is missing.
 // It locks directory, so that a concurrent edit cannot undo a removal.
 func EditUsers(directory string, edit func(*UsersFile) error) error {
-	lock, err := os.Open(directory)
+	lock, err := lockDirectory(directory)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
-		return fmt.Errorf("lock %s: %w", directory, err)
-	}
 	file, err := ReadUsersFile(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		file = &UsersFile{directory: directory}

@@ -24,7 +24,7 @@ func newTestCredentials(t testing.TB) (credentials [2]*TLSOptions) {
 	for index, node := range nodes {
 		loaded, err := security.LoadCredentials(directory, node.Name)
 		require.NoError(t, err)
-		credentials[index] = &TLSOptions{loaded.GetPeerServerConfig, loaded.GetPeerClientConfig, security.GetPeerName}
+		credentials[index] = &TLSOptions{GetServerConfig: loaded.GetPeerServerConfig, GetClientConfig: loaded.GetPeerClientConfig, GetPeerName: security.GetPeerName}
 	}
 	return credentials
 }

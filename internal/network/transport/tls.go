@@ -5,14 +5,18 @@ import (
 	"fmt"
 	"net"
 	"sync"
+
+	"github.com/leasekv/leasekv/internal/base/revocation"
 )
 
-// TLSOptions provides the current certificates for each connection. Every field is required.
+// TLSOptions provides the current certificates for each connection.
 type TLSOptions struct {
 	GetServerConfig func() *tls.Config
 	GetClientConfig func(peerName string) *tls.Config
 	// GetPeerName returns the name of the node that a connection has authenticated.
 	GetPeerName func(tls.ConnectionState) string
+	// CheckRevocation, unless it is nil, is polled for each open connection, which its error closes.
+	CheckRevocation func(tls.ConnectionState) error
 }
 
 // recordBuffer is the net.Conn under a tls.Conn. A tls.Conn cannot resume a partial write, so after the TLS
@@ -77,6 +81,7 @@ func (s *stream) startTLS(options *TLSOptions, peerName string) error {
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
 	s.records.isBuffering = true
+	revocation.CloseWhenRevoked(s.tls, options.CheckRevocation)
 	return nil
 }
 

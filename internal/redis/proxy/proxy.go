@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/revocation"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/resp"
@@ -120,6 +121,7 @@ func (o *Options) dialNode(ctx context.Context, address string) (net.Conn, error
 		configuration.ServerName, _, _ = net.SplitHostPort(address) // The dial has validated address.
 		encrypted := tls.Client(connection, configuration)
 		if err = encrypted.HandshakeContext(ctx); err == nil {
+			revocation.CloseWhenRevoked(encrypted, configuration.VerifyConnection)
 			return encrypted, nil
 		}
 	}

@@ -3,7 +3,6 @@ package respclient
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"net"
 
@@ -19,11 +18,7 @@ type Connection struct {
 
 // Dial connects to address and logs in. ctx limits only the call.
 func Dial(ctx context.Context, address string, access security.ClientAccess) (*Connection, error) {
-	dial := new(net.Dialer).DialContext
-	if access.TLSConfig != nil {
-		dial = (&tls.Dialer{Config: access.TLSConfig}).DialContext
-	}
-	socket, err := dial(ctx, "tcp", address)
+	socket, err := access.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"strings"
 
+	"github.com/leasekv/leasekv/internal/base/revocation"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
@@ -86,7 +87,12 @@ func (c *connection) startTLS(getConfig func() (*tls.Config, error), address str
 		configuration = configuration.Clone()
 		configuration.ServerName, _, _ = net.SplitHostPort(address) // The dial has validated address.
 	}
-	c.Conn = tls.Client(c.Conn, configuration)
+	encrypted := tls.Client(c.Conn, configuration)
+	if err := encrypted.Handshake(); err != nil {
+		return err
+	}
+	c.Conn = encrypted
+	revocation.CloseWhenRevoked(encrypted, configuration.VerifyConnection)
 	return nil
 }
 

@@ -58,7 +58,7 @@ func TestRenewalKeepsExtraHostsUntilTheyAreDropped(t *testing.T) {
 	d.runTool("init", "--site=a:a:a.test", "--site=b:b:b.test", "--site=c:c:c.test")
 	d.runTool("cert", "issue", "a-0", "--extra-host=kv.test", "--extra-host=192.0.2.1")
 	listHosts := func(name string) string {
-		certificate, err := security.ReadNodeCertificate(d.loadConfig().CredentialsDirectory, name)
+		certificate, err := security.NodeCertificate.ReadCertificate(d.loadConfig().CredentialsDirectory, name)
 		require.NoError(t, err)
 		return fmt.Sprint(certificate.DNSNames, certificate.IPAddresses)
 	}

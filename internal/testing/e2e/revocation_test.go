@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/admin"
@@ -21,7 +20,6 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/cluster/settings"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 func (d *secureDeployment) requireToolError(t *testing.T, expected, arguments string) {
@@ -127,7 +125,9 @@ func TestRemovedAdminAndRemovedNodeLoseAllAccess(t *testing.T) {
 	t.Parallel()
 	d, ctx := newSecureDeployment(t).startCluster(t), t.Context()
 	d.runTool(t, "user add former --role admin")
-	former := admin.NewUserClient(d.loadAccess(t, "former"), d.cluster.FindNode("tokyo-0").AdminAddress)
+	formerAccess := d.loadAccess(t, "former")
+	formerAccess.TLSConfig.VerifyConnection = nil // That user ignores the revocation list.
+	former := admin.NewUserClient(formerAccess, d.cluster.FindNode("tokyo-0").AdminAddress)
 	d.signalNodes(t, syscall.SIGKILL, "tokyo-0")
 	d.requireToolError(t, "has not reached tokyo-0", "user remove former")
 
@@ -142,7 +142,8 @@ func TestRemovedAdminAndRemovedNodeLoseAllAccess(t *testing.T) {
 		if bytes.Contains(members, []byte(`"tokyo-0"`)) {
 			return errors.New("tokyo-0 is a member")
 		}
-		return err
+		_, listErr := os.Stat(security.GetRevocationListPath(d.operatorDirectory))
+		return errors.Join(err, listErr)
 	})
 
 	d.signalNodes(t, syscall.SIGKILL, "london-0", "sydney-0")
@@ -153,7 +154,9 @@ func TestRemovedAdminAndRemovedNodeLoseAllAccess(t *testing.T) {
 		require.Error(t, err)
 		return checkErrorText(err, admin.ErrNoMajority.Error())
 	})
-	assert.Error(knownissue.ExpectFailure(t, "no-certificate-revocation"), d.connectWithAccess(t, "tokyo-0", d.loadAccess(t, security.ApplicationUserName)).Echo(ctx, "connected").Err())
+	waitUntil(t, func() error {
+		return checkErrorText(d.connectWithAccess(t, "tokyo-0", d.loadAccess(t, security.ApplicationUserName)).Echo(ctx, "connected").Err(), "is revoked")
+	})
 }
 
 func TestBootstrapChangesNothingUnlessEveryVoterAcceptsItsCertificate(t *testing.T) {

@@ -1,0 +1,77 @@
+package revocation
+
+import (
+	"bytes"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// Files locates a CA bundle and its lists.
+type Files struct {
+	BundlePath string
+	// ReadFile is os.ReadFile, or a function that also converts text encodings.
+	ReadFile func(path string) ([]byte, error)
+}
+
+// GetListPath returns the path of the lists: ca.crl for ca.crt.
+func (f Files) GetListPath() string {
+	return strings.TrimSuffix(f.BundlePath, filepath.Ext(f.BundlePath)) + ".crl"
+}
+
+// ParsePEM parses every block of the file at path. It is strict, unlike x509.CertPool.AppendCertsFromPEM: a truncated
+// file must not lose a block silently.
+func ParsePEM[Value any](path string, content []byte, parse func([]byte) (Value, error)) (values []Value, err error) {
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		value, err := parse(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("%s: PEM block %d: %w", path, len(values)+1, err)
+		}
+		values = append(values, value)
+	}
+	if blockCount := max(1, bytes.Count(content, []byte("-----BEGIN"))); len(values) != blockCount {
+		return nil, fmt.Errorf("%s has %d complete PEM blocks, expected %d", path, len(values), blockCount)
+	}
+	return values, nil
+}
+
+// ReadEntries returns the entries of the lists of a CA bundle, or none if that file is absent.
+func (f Files) ReadEntries() ([]x509.RevocationListEntry, error) {
+	content, err := f.ReadFile(f.GetListPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return f.parseEntries(content)
+}
+
+func (f Files) parseEntries(content []byte) (entries []x509.RevocationListEntry, err error) {
+	lists, err := ParsePEM(f.GetListPath(), content, x509.ParseRevocationList)
+	if err != nil {
+		return nil, err
+	}
+	bundle, err := f.ReadFile(f.BundlePath)
+	if err != nil {
+		return nil, err
+	}
+	authorities, err := ParsePEM(f.BundlePath, bundle, x509.ParseCertificate)
+	if err != nil {
+		return nil, err
+	}
+	for _, list := range lists {
+		// RevocationList.CheckSignatureFrom needs the key usage cRLSign, which the CAs of earlier releases lack.
+		if !slices.ContainsFunc(authorities, func(authority *x509.Certificate) bool {
+			return authority.CheckSignature(list.SignatureAlgorithm, list.RawTBSRevocationList, list.Signature) == nil
+		}) {
+			return nil, fmt.Errorf("%s has a list of issuer %.80q that no CA in %s has signed", f.GetListPath(), list.Issuer, f.BundlePath)
+		}
+		entries = append(entries, list.RevokedCertificateEntries...)
+	}
+	return entries, nil
+}

@@ -1,0 +1,116 @@
+package security
+
+import (
+	"crypto"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/big"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/revocation"
+	"github.com/leasekv/leasekv/internal/base/textfile"
+	"github.com/leasekv/leasekv/internal/storage/disk"
+)
+
+// ErrCannotRevoke marks the errors of a directory that lacks the CA key or the node's certificates.
+var ErrCannotRevoke = errors.New("this machine cannot revoke the certificates")
+
+// GetRevocationListPath returns the path of the signed list of revoked certificates.
+func GetRevocationListPath(directory string) string {
+	return getRevocationFiles(directory).GetListPath()
+}
+
+func getRevocationFiles(directory string) revocation.Files {
+	return revocation.Files{BundlePath: GetBundlePath(directory), ReadFile: textfile.Read}
+}
+
+func getIssuedPath(directory, nodeName string) string {
+	return filepath.Join(directory, privateDirectoryName, issuedDirectoryName, nodeName+".crt")
+}
+
+// listCurrentCertificates omits a file that is absent or damaged, so that a renewal can replace it.
+func listCurrentCertificates(directory, nodeName string) (certificates []*x509.Certificate) {
+	for _, kind := range []CertificateKind{NodeCertificate, ClientPortCertificate} {
+		if certificate, err := kind.ReadCertificate(directory, nodeName); err == nil {
+			certificates = append(certificates, certificate)
+		}
+	}
+	return certificates
+}
+
+// listIssuedCertificates returns the current certificates of a node, and the unexpired ones that they have replaced.
+func listIssuedCertificates(directory, nodeName string) ([]*x509.Certificate, error) {
+	if !filepath.IsLocal(nodeName) || filepath.Base(nodeName) != nodeName {
+		return nil, fmt.Errorf("%q is not a valid file name", nodeName)
+	}
+	recorded, err := readCertificates(getIssuedPath(directory, nodeName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	current := listCurrentCertificates(directory, nodeName)
+	return append(slices.DeleteFunc(recorded, func(certificate *x509.Certificate) bool {
+		return time.Since(certificate.NotAfter) > backdating || slices.ContainsFunc(current, certificate.Equal)
+	}), current...), nil
+}
+
+// RevokeCertificates adds the certificates of a node to the revocation list, also those that renewals have replaced.
+// keepsCurrent omits the current node certificate.
+func RevokeCertificates(directory, nodeName string, keepsCurrent bool) error {
+	lock, err := lockDirectory(directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	authority, err := NodeCertificate.loadTrustedAuthority(directory)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrCannotRevoke, err)
+	}
+	certificates, err := listIssuedCertificates(directory, nodeName)
+	if err != nil {
+		return err
+	} else if len(certificates) == 0 {
+		return fmt.Errorf("%w: %s is missing or invalid", ErrCannotRevoke, GetNodeCertificatePath(directory, nodeName))
+	}
+	entries, err := getRevocationFiles(directory).ReadEntries()
+	if err != nil {
+		return err
+	}
+	current, _ := NodeCertificate.ReadCertificate(directory, nodeName) // Without that file, there is none to keep.
+	for _, certificate := range certificates {
+		isKept := keepsCurrent && certificate.Equal(current)
+		if !isKept && !slices.ContainsFunc(entries, func(entry x509.RevocationListEntry) bool {
+			return entry.SerialNumber.Cmp(certificate.SerialNumber) == 0
+		}) {
+			entries = append(entries, x509.RevocationListEntry{SerialNumber: certificate.SerialNumber, RevocationTime: time.Now()})
+		}
+	}
+	return writeRevocationList(directory, authority, entries)
+}
+
+func writeRevocationList(directory string, authority *tls.Certificate, entries []x509.RevocationListEntry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	issuer := *authority.Leaf
+	issuer.KeyUsage |= x509.KeyUsageCRLSign // The CAs of earlier releases lack it.
+	encoded, err := x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
+		RevokedCertificateEntries: entries, Number: big.NewInt(int64(len(entries))),
+		ThisUpdate: time.Now().Add(-backdating), NextUpdate: issuer.NotAfter,
+	}, &issuer, authority.PrivateKey.(crypto.Signer))
+	if err != nil {
+		return fmt.Errorf("sign the revocation list: %w", err)
+	}
+	return disk.ReplaceFile(fileSystem, GetRevocationListPath(directory), pem.EncodeToMemory(&pem.Block{Type: "X509 CRL", Bytes: encoded}), publicFileMode)
+}
+
+// CheckRevocation returns an error if the other end of a connection has a revoked certificate.
+func (c *Credentials) CheckRevocation(state tls.ConnectionState) error {
+	return c.revocations.VerifyConnection(state)
+}
