@@ -292,7 +292,9 @@ groups:
         annotations:
           summary: "A copy at {{ $labels.instance }} differed from the voters' and was fetched again. Check its disk and memory."
       - alert: LeasekvCertificateExpiring
-        expr: (leasekv_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
+        expr: >-
+          (leasekv_client_port_certificate_expiry_timestamp_seconds > 0) - time() < 86400
+          or (leasekv_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."

@@ -13,13 +13,11 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 
 | Issue and journal file | Expected failure | State | Note |
 |---|---|---|---|
-| [`write-outlives-its-connection`](bugs/write-outlives-connection.md) | `TestWriteOfALostConnectionPrecedesItsSuccessor` | No fix possible |  |
 
 ## Wrong answers
 
 | Issue and journal file | Expected failure | State | Note |
 |---|---|---|---|
-| [`default-client-resends`](bugs/cluster-pipeline-debits-twice.md) | `TestDefaultGoRedisDebitsOnceAfterLostReply` | No fix possible | Short of refusing every write outside `ONCE`. Another error code would help valkey-go, but break applications |
 | [`cuts-at-earlier-release`](bugs/tools-trust-earlier-release.md) | `TestCutIncludesRenewalAtLeaderOfEarlierRelease` | Attempt failed; no fix possible | No exact answer exists. A refusal is possible, but its offline prototype refused half of the times |
 
 ## Unauthorized access
@@ -27,7 +25,6 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | Issue and journal file | Expected failure | State | Note |
 |---|---|---|---|
 | [`partitioned-voters-keep-old-users`](bugs/node-serves-removed-user.md) | `TestPartitionedMajorityOfOneRangeIsNotConfirmed` | Attempt failed; no fix possible |  |
-| [`no-certificate-revocation`](bugs/no-certificate-revocation.md) | `TestRemovedAdminAndRemovedNodeLoseAllAccess` | Argued only | Each remedy is a new feature |
 
 ## Outages
 

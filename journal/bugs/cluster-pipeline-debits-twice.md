@@ -15,6 +15,6 @@ No handshake shows a library's retry settings, so a server could only refuse eve
 
 **Tests.** `TestClients` in test/clients now drops the reply of a pipeline of each of the five libraries, and closes ioredis's watching connection.
 
-A copy of the tester's script with the new setting passes. With the old settings the debit still repeats.
+A copy of the tester's script with the new setting passes. With the old settings the debit repeated, until [such libraries were refused](../request-identity.md).
 
 **Cost.** redis-py applications need one more line of settings.

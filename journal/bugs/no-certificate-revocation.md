@@ -6,15 +6,8 @@
 
 **Cause.** A stock client checks the chain, the host name and the expiry. None of them changes at a removal.
 
-**Not fixed,** because no member takes part in that handshake: the client has the same `ca.crt` and receives the same bytes before and after the removal. Each remedy is a new feature.
+**Fix.** A signed revocation list, and short-lived certificates for clients that read none; see [the design](../certificate-revocation.md).
 
-| Remedy | Needs |
-|---|---|
-| A revocation list, or stapled OCSP | A signer with the CA key, which no node has, and code or files at every client. Go's TLS checks neither |
-| Certificates that last hours | An online CA with automatic renewal, whose outage would stop the cluster |
+**Tests.** `TestRemovedAdminAndRemovedNodeLoseAllAccess` and `TestRevocationEndsOpenConnectionsUntilNodeHasNewCertificate`.
 
-Replacing the CA does revoke the certificate, without a restart.
-
-**Test.** `TestRemovedAdminAndRemovedNodeLoseAllAccess` has the expected failure.
-
-**Cost.** None: it is not fixed.
+**Cost.** One more file to distribute after a removal.

@@ -14,7 +14,7 @@ A close alone is not enough, since `nc` closes its side and waits for the replie
 
 **Cost.** Two system calls for each such input. A client that half-closes gets `TRYAGAIN` after a stall of 500 ms. Speed is not measured.
 
-**No fix exists for the rest** (`TestWriteOfALostConnectionPrecedesItsSuccessor`). Take two executions:
+**No fix exists for the rest** (`TestWriteOfALostConnectionCanFollowItsSuccessorBeforeItsDeadline`). Take two executions:
 
 1. Client A sends W1, the network delays it, and A gives up. B's W2 is acknowledged. W1 then arrives, and A's close arrives after W1 has committed.
 2. B's W2 is acknowledged. A then sends W1, and closes after the reply.
