@@ -46,7 +46,8 @@ type Options struct {
 	Addresses []string
 	// Site is the home site. The default is the nearest one.
 	Site string
-	// TLSConfig is nil for a cluster without TLS. Otherwise its RootCAs have the cluster's ca.crt.
+	// TLSConfig is nil for a cluster without TLS. Otherwise use [LoadTLSConfig]. Its VerifyConnection is called again
+	// each second, and an error closes the connection.
 	TLSConfig *tls.Config
 	// UserName is "app" by default, in a cluster with users.
 	UserName, Password string
@@ -106,12 +107,21 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	return c, nil
 }
 
+// LoadTLSConfig returns a configuration that trusts the ca.crt in directory. It refuses the certificates that the ca.crl
+// there revokes, also if that file appears or changes later.
+func LoadTLSConfig(directory string) (*tls.Config, error) {
+	return security.LoadClientTLSConfig(directory)
+}
+
 // loadCredentials takes from directory, unless it is empty, what options lack.
 func (c *Client) loadCredentials(options Options, directory string) error {
 	if options.TLSConfig != nil {
 		c.getTLSConfig = func() (*tls.Config, error) { return options.TLSConfig, nil }
 	} else if directory != "" { // Each connection reads the files again, so a new CA needs no restart.
-		c.getTLSConfig = func() (*tls.Config, error) { return security.LoadClientTLSConfig(directory) }
+		var err error
+		if c.getTLSConfig, err = security.NewClientTLSLoader(directory); err != nil {
+			return err
+		}
 	} else if options.UserName != "" || options.Password != "" {
 		return errors.New("a user or password is set without TLS, expected Options.TLSConfig: only a cluster with TLS has users")
 	} else {
