@@ -20,12 +20,6 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 |---|---|---|---|
 | [`cuts-at-earlier-release`](bugs/tools-trust-earlier-release.md) | `TestCutIncludesRenewalAtLeaderOfEarlierRelease` | Attempt failed; no fix possible | No exact answer exists. A refusal is possible, but its offline prototype refused half of the times |
 
-## Unauthorized access
-
-| Issue and journal file | Expected failure | State | Note |
-|---|---|---|---|
-| [`partitioned-voters-keep-old-users`](bugs/node-serves-removed-user.md) | `TestPartitionedMajorityOfOneRangeIsNotConfirmed` | Attempt failed; no fix possible |  |
-
 ## Outages
 
 | Issue and journal file | Expected failure | State | Note |

@@ -57,7 +57,7 @@ func (s *server) changeSettings(ctx context.Context, change settings.Change) (re
 	result.UnreachedNodes = s.waitForSettings(ctx, next)
 	if len(result.UnreachedNodes) > 0 {
 		if change.User != nil {
-			result.UnreachedRangeCount = countRangesWithMajority(s.GetCluster(), result.UnreachedNodes)
+			result.UnreachedRangeCount = countServableRanges(s.GetCluster(), result.UnreachedNodes)
 		}
 		return result, nil
 	}
@@ -190,12 +190,18 @@ func (s *server) waitForSettings(ctx context.Context, expected *settings.Setting
 	return names
 }
 
-// countRangesWithMajority returns the number of ranges in which the named nodes are a majority of the voters.
-func countRangesWithMajority(cluster *topology.Cluster, names []string) (rangeCount int) {
-	for rangeID := range topology.RangeID(cluster.RangeCount) {
+// countServableRanges returns the number of ranges that the named nodes can serve, and confirm the users for, without any other node.
+func countServableRanges(cluster *topology.Cluster, names []string) (rangeCount int) {
+	hasMajority := func(rangeID topology.RangeID) bool {
 		voters := cluster.GetVoters(rangeID)
 		named := slices.DeleteFunc(slices.Clone(voters), func(id topology.NodeID) bool { return !slices.Contains(names, cluster.GetNode(id).Name) })
-		if len(named) >= rangelog.GetMajority(len(voters)) {
+		return len(named) >= rangelog.GetMajority(len(voters))
+	}
+	if cluster.SupportsSettingsQuorums() && !hasMajority(locateMembershipRecord(cluster)) && len(names) < rangelog.GetMajority(len(cluster.Nodes)) {
+		return 0
+	}
+	for rangeID := range topology.RangeID(cluster.RangeCount) {
+		if hasMajority(rangeID) {
 			rangeCount++
 		}
 	}

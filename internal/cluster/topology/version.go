@@ -36,3 +36,7 @@ func (c *Cluster) RaiseClusterVersion(version ClusterVersion) *Cluster {
 	}
 	return c.WithClusterVersion(version)
 }
+
+// SupportsSettingsQuorums reports whether every node relays its confirmation of the settings to all its holders, and attests its own.
+// A node whose peers confirm its settings has their cluster version too.
+func (c *Cluster) SupportsSettingsQuorums() bool { return c.HasClusterVersion(ClusterVersion9) }

@@ -4,15 +4,17 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/field"
 )
 
-// The records of the lease channel that confirm settings. A node of wire version 7 skips them.
+// The records of the lease channel that confirm settings.
 const (
 	SettingsChunkKind Kind = iota + 48
 	ConfirmationAgeKind
 	// UnverifiedSettingsKind has no body. It is in each LeaseReply of a node that may have lost a change of the settings.
 	UnverifiedSettingsKind
+	SettingsAttestationKind
 )
 
 // SettingsTimestamp is in a message of a lease stream if the sender's settings have changed since its last one.
@@ -57,7 +59,7 @@ func (d *Decoder) ReadSettingsChunk() SettingsChunk {
 	return SettingsChunk{IsFirst: d.body.ReadBool(), IsLast: d.body.ReadBool(), Data: d.body.ReadBytes()}
 }
 
-// ConfirmationAge is the time since a majority of voters confirmed the settings of the sender of a LeaseReply.
+// ConfirmationAge is the time since a quorum confirmed the settings of the sender of a LeaseReply.
 type ConfirmationAge time.Duration
 
 // AppendTo appends the record. It rounds up, so that two nodes cannot renew each other's confirmation.
@@ -67,3 +69,19 @@ func (m ConfirmationAge) AppendTo(buffer []byte) []byte {
 
 // ReadConfirmationAge decodes the current record.
 func (d *Decoder) ReadConfirmationAge() time.Duration { return field.ReadDuration(&d.body) }
+
+// SettingsAttestation says that Node had no newer settings than the sender, Age ago. Wire version 8 skips it.
+type SettingsAttestation struct {
+	Node topology.NodeID
+	Age  time.Duration
+}
+
+// AppendTo appends the record. It rounds Age up.
+func (m SettingsAttestation) AppendTo(buffer []byte) []byte {
+	return appendRecord(buffer, SettingsAttestationKind, 0, uint64(m.Node), field.EncodeDuration(m.Age+time.Millisecond))
+}
+
+// ReadSettingsAttestation decodes the current record.
+func (d *Decoder) ReadSettingsAttestation() SettingsAttestation {
+	return SettingsAttestation{Node: field.ReadNodeID(&d.body), Age: field.ReadDuration(&d.body)}
+}

@@ -21,6 +21,7 @@ type holderStream struct {
 	verifiedAt      clock.Instant // The latest such echo with verified settings.
 	unverifiedSince clock.Instant // Zero if the last reply had verified settings.
 	// These fields describe the reply that is being read.
+	replyEchoAt                           clock.Instant
 	confirmationAge                       time.Duration
 	hasConfirmationAge, isReplyUnverified bool
 
@@ -97,7 +98,7 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 	payload := request.AppendTo(e.getLeaseBuffer(p))
 	if s.needsRenewal {
 		if payload = s.appendTimestamp(payload, e.settings); s.voterSentAt != 0 {
-			payload = s.appendChunk(payload, e.settings)
+			payload = e.appendAttestations(s.appendChunk(payload, e.settings))
 		}
 		payload = e.buildLoadReport(p).AppendTo(e.buildHolderReport(p).AppendTo(payload))
 		payload = message.Pauses{Level: uint8(e.slowNode.pauses.Level), Total: e.slowNode.pauses.Total}.AppendTo(payload)
@@ -141,6 +142,7 @@ func (e *Engine) receiveLeaseReply(p *peer, reply message.LeaseReply, d *message
 	if s == nil {
 		return
 	}
+	s.replyEchoAt = reply.EchoAt
 	header := lease.Reply{Token: reply.Token, Sequence: reply.Sequence, EchoAt: reply.EchoAt, GrantAt: reply.GrantAt}
 	switch e.holder.ReceiveReply(&s.Stream, &p.ReplyTimes, header, e.clock.now, lease.ReplySteps{
 		DetectPause:  func() { e.detectPause(p, reply) },
@@ -209,6 +211,8 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 		e.receiveSettingsChunk(&p.holderStream.settingsExchange, d)
 	case message.ConfirmationAgeKind:
 		p.holderStream.confirmationAge, p.holderStream.hasConfirmationAge = d.ReadConfirmationAge(), true
+	case message.SettingsAttestationKind:
+		e.receiveAttestation(p, &p.holderStream.settingsExchange, p.holderStream.replyEchoAt, d)
 	case message.UnverifiedSettingsKind:
 		p.holderStream.isReplyUnverified = true
 	case message.PromiseTimeKind:

@@ -196,6 +196,8 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 			s.peerTimestamp = d.ReadSettingsTimestamp()
 		case message.SettingsChunkKind:
 			e.receiveSettingsChunk(&s.settingsExchange, d)
+		case message.SettingsAttestationKind:
+			e.receiveAttestation(p, &s.settingsExchange, e.convertRunningTime(request.ConfirmedAt), d)
 		case message.PausesKind:
 			pauses := d.ReadPauses()
 			s.pauses = policy.PauseReport{Level: policy.PauseLevel(pauses.Level), Total: pauses.Total}
@@ -282,7 +284,7 @@ func (e *Engine) sendLeaseReply(p *peer) {
 	}
 	payload := e.appendVerification(header.AppendTo(e.getLeaseBuffer(p)))
 	if payload = s.appendTimestamp(payload, e.settings); s.needsReport {
-		payload = e.appendConfirmationAge(s.appendChunk(payload, e.settings), s)
+		payload = e.appendAttestations(e.appendConfirmationAge(s.appendChunk(payload, e.settings), s))
 		payload = message.VoterReport{
 			RankIncrease: s.encodeRank(e.cluster), Health: uint8(e.healthMonitor.health), BatchingLevel: e.congestionMonitor.batchingLevel, FollowerCount: uint64(e.grants.feedLoad + 0.5),
 			Window: uint64(e.congestionMonitor.originWindow), UtilizationPercent: e.getUtilizationPercent(),

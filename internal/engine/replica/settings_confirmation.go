@@ -19,15 +19,18 @@ const maxNeighborWait = time.Second
 // maxVerificationWait bounds the time for which a voter with unverified settings keeps a confirmation pending.
 const maxVerificationWait = 3 * time.Second
 
+// confirmationRenewalAge is the age from which a node looks for other sources of its confirmation.
+const confirmationRenewalAge = settings.ConfirmationLifetime / 3
+
 // Confirmation says whether a node's settings, and so its users, are current.
 type Confirmation uint8
 
 const (
-	// Unconfirmed means that no majority of voters is reachable and has verified settings.
+	// Unconfirmed means that no quorum is reachable and has verified settings.
 	Unconfirmed Confirmation = iota
 	// ConfirmationPending means that the answers of the voters are due, as after a start or a pause.
 	ConfirmationPending
-	// Confirmed means that a majority of a range's voters had no newer settings within settings.ConfirmationLifetime.
+	// Confirmed means that a quorum had no newer settings within settings.ConfirmationLifetime.
 	Confirmed
 )
 
@@ -37,6 +40,7 @@ type confirmationState struct {
 	neighborWaitEndsAt                         clock.Instant
 	confirmingVoters                           []topology.NodeID
 	settingsVerification
+	quorumState
 
 	// Readers access these fields without the caller's lock.
 	confirmedUntil        atomic.Int64
@@ -56,9 +60,9 @@ func (s EngineSet) GetConfirmation() Confirmation {
 	return result
 }
 
-// appendConfirmationAge lets a node that reaches only its own site, or a minority of the voters, serve by forwarding.
+// appendConfirmationAge relays the confirmation to nodes that reach no quorum themselves.
 func (e *Engine) appendConfirmationAge(payload []byte, holder *voterStream) []byte {
-	if e.leases.settingsConfirmedAt == 0 || holder.hasLease && !e.isNeighbor(holder.peer) {
+	if e.leases.settingsConfirmedAt == 0 || !e.cluster.SupportsSettingsQuorums() && holder.hasLease && !e.isNeighbor(holder.peer) {
 		return payload
 	}
 	return message.ConfirmationAge(e.clock.now.Sub(e.leases.settingsConfirmedAt)).AppendTo(payload)
@@ -90,14 +94,13 @@ func (e *Engine) recordConfirmation(s *holderStream, echoAt clock.Instant) {
 }
 
 func (e *Engine) updateConfirmation() {
-	const lifetime = settings.ConfirmationLifetime
 	e.verifySettings()
-	confirmedAt, isPending := e.findMajorityConfirmation(e.leases.confirmingVoters)
-	if confirmedAt = max(confirmedAt, e.leases.relayedConfirmationAt); confirmedAt == 0 || e.clock.now.Sub(confirmedAt) > lifetime/3 {
-		confirmedAt, isPending = e.chooseConfirmingVoters()
-		confirmedAt = max(confirmedAt, e.leases.relayedConfirmationAt)
+	confirmedAt, isPending := e.findRangeConfirmation()
+	if e.cluster.SupportsSettingsQuorums() {
+		confirmedAt, isPending = e.findQuorumConfirmation(confirmedAt, isPending)
 	}
-	switch until := confirmedAt.Add(lifetime); {
+	confirmedAt = max(confirmedAt, e.leases.relayedConfirmationAt)
+	switch until := confirmedAt.Add(settings.ConfirmationLifetime); {
 	case confirmedAt <= e.leases.settingsConfirmedAt || until <= e.clock.now:
 	case int64(e.clock.now) >= e.leases.confirmedUntil.Load() && e.awaitsNeighbor():
 		isPending = true
@@ -106,7 +109,19 @@ func (e *Engine) updateConfirmation() {
 		e.leases.confirmedUntil.Store(int64(until))
 	}
 	// After a pause, readers find the value of the last tick before it.
-	e.leases.isConfirmationPending.Store(isPending || e.leases.settingsConfirmedAt != 0 && e.clock.now.Sub(e.leases.settingsConfirmedAt) <= lifetime/3)
+	e.leases.isConfirmationPending.Store(isPending || !e.needsConfirmationRenewal(e.leases.settingsConfirmedAt))
+}
+
+func (e *Engine) needsConfirmationRenewal(confirmedAt clock.Instant) bool {
+	return confirmedAt == 0 || e.clock.now.Sub(confirmedAt) > confirmationRenewalAge
+}
+
+// findRangeConfirmation returns when a majority of the voters of any range last confirmed the settings.
+func (e *Engine) findRangeConfirmation() (confirmedAt clock.Instant, isReachable bool) {
+	if confirmedAt, isReachable = e.findMajorityConfirmation(e.leases.confirmingVoters); e.needsConfirmationRenewal(max(confirmedAt, e.leases.relayedConfirmationAt)) {
+		return e.chooseConfirmingVoters()
+	}
+	return confirmedAt, isReachable
 }
 
 // awaitsNeighbor exists because the majority may consist of nodes that were absent together, or of this node alone.

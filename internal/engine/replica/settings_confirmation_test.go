@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/cluster/security"
@@ -14,7 +13,6 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/storage/memory"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 func (n *testNode) getConfirmation() Confirmation { return EngineSet{n.engine}.GetConfirmation() }
@@ -86,10 +84,12 @@ func TestPartitionedMajorityOfOneRangeIsNotConfirmed(t *testing.T) {
 	for channel := range transport.ChannelCount {
 		c.setLinks(linkDropping, channel, c.nodes, c.nodes)
 	}
-	c.nodes[0].engine.SetSettings(buildUserSettings(10, 1))
-	c.runFor(10 * time.Second)
-	require.Empty(t, c.nodes[1].engine.settings.Users)
-	assert.NotEqual(knownissue.ExpectFailure(t, "partitioned-voters-keep-old-users"), Confirmed, c.nodes[1].getConfirmation())
+	recordIndex := c.nodes[0].engine.getRecordVoters()[0] - 1
+	c.nodes[recordIndex].engine.SetSettings(buildUserSettings(10, 1))
+	c.runFor(settings.SpreadTimeout)
+	require.Empty(t, c.nodes[1-recordIndex].engine.settings.Users)
+	require.Equal(t, Unconfirmed, c.nodes[1-recordIndex].getConfirmation())
+	require.Equal(t, Confirmed, c.nodes[recordIndex].getConfirmation())
 }
 
 func TestNeighborsRelayButDoNotRenewConfirmation(t *testing.T) {
@@ -189,15 +189,5 @@ func TestRestartedVotersConfirmEachOther(t *testing.T) {
 			c.runFor(200 * time.Millisecond)
 			require.Equal(t, Confirmed, restarted[0].getConfirmation())
 		}
-	}
-}
-
-// The two ranges have disjoint voters, so this excludes every quorum of confirmations that two sides cannot both have.
-func TestMajorityOfOneRangeStaysConfirmedWhileOtherVotersAreDown(t *testing.T) {
-	for stoppedIndex := range 2 {
-		c := newClusterWithNeighbors(t, 1, 1)
-		c.nodes[stoppedIndex].isStopped = true
-		c.runFor(10 * time.Second)
-		require.Equal(t, Confirmed, c.nodes[1-stoppedIndex].getConfirmation(), "stoppedIndex %d", stoppedIndex)
 	}
 }

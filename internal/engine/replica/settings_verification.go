@@ -23,6 +23,10 @@ func (e *Engine) appendVerification(payload []byte) []byte {
 	return message.UnverifiedSettingsKind.AppendTo(payload, 0)
 }
 
+func (e *Engine) hasVerifiedSettingsFile() bool {
+	return e.options.Settings != nil && e.options.Settings.Timestamp != 0 && !e.options.AreSettingsUnverified
+}
+
 func (e *Engine) verifySettings() {
 	if e.leases.areSettingsVerified {
 		return
@@ -32,7 +36,7 @@ func (e *Engine) verifySettings() {
 			return r.voter != nil && r.voter.recovery != nil && r.voter.recovery.GetLogState() == recovery.Intact
 		})
 	}
-	e.leases.areSettingsVerified = e.leases.hasStartedIntact && e.options.Settings != nil && e.options.Settings.Timestamp != 0 && !e.options.AreSettingsUnverified ||
+	e.leases.areSettingsVerified = e.leases.hasStartedIntact && e.hasVerifiedSettingsFile() ||
 		e.leases.settingsConfirmedAt > e.startedAt || slices.ContainsFunc(e.replicaList, (*replica).hasSettingsOfVoters)
 	if e.leases.areSettingsVerified && e.options.ReportSettingsVerified != nil {
 		e.options.ReportSettingsVerified()

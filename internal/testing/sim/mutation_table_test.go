@@ -15,6 +15,11 @@ var mutations = []mutation{
 	{"r1-cover-survives-new-stream", "engine/replica/placement.go", "if l.IsCovering {\n", "if false {\n"},
 	{"r1-intent-without-cover", "engine/replica/lease_intent.go", "l == nil || !l.IsCovering {", "l == nil {"},
 
+	{"users-confirmed-by-any-range", "engine/replica/settings_quorum.go", "min(rangeConfirmedAt, e.findNodeMajorityConfirmation())", "rangeConfirmedAt"},
+	{"users-confirmed-by-half-of-the-nodes", "engine/replica/settings_quorum.go", "rangelog.GetMajority(len(instants))", "rangelog.GetMajority(len(instants)-1)"},
+	{"users-need-the-record-voters", "engine/replica/settings_quorum.go", "if !e.leases.isSeekingQuorum {", "if true {"},
+	{"users-attested-by-an-empty-disk", "engine/replica/settings_quorum.go", "return e.leases.areSettingsVerified ||", "return true ||"},
+
 	{"stream-gap-ignored", "changestream/server/follower.go", "followed.GetPosition() == record.GetPrevious()", "followed.Index < record.Index"},
 	{"stream-cut-without-proof", "changestream/server/follower.go", "isLeased; isIdle {", "isLeased; true {"},
 	{"stream-cut-before-barrier", "changestream/server/follower.go", "isLeased; isIdle {", "isLeased; isLeased {"},

@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/settings"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/redis/command"
+)
+
+// Both sides of a partition can have a majority of some range, so the settings also need one of two cluster-wide quorums: a
+// majority of the voters of the membership record's range, or a majority of all nodes. A change is in force once it has
+// reached a member of every such quorum. Most nodes have no stream to either, and get the age of a confirmation from a peer.
+
+// quorumState is the node-level state of those quorums.
+type quorumState struct {
+	// isSeekingQuorum is set while the confirmation is older than confirmationRenewalAge. Only then are the nodes counted.
+	isSeekingQuorum  bool
+	quorumWaitEndsAt clock.Instant
+	attestations     map[topology.NodeID]attestation
+}
+
+// attestation has the latest times at which a node had no newer settings than this one.
+type attestation struct {
+	directAt clock.Instant // By the node's own message. Only this one is relayed, which bounds the size of a message.
+	latestAt clock.Instant
+}
+
+func (e *Engine) getRecordVoters() []topology.NodeID {
+	id := e.cluster.LocateKey([]byte(command.MembershipKey))
+	if r := e.replicas[id].Load(); r != nil && r.isPlaced {
+		return r.getVoters()
+	}
+	return e.cluster.GetVoters(id)
+}
+
+// findQuorumConfirmation takes the result of findRangeConfirmation, and limits it to what a cluster-wide quorum has confirmed.
+func (e *Engine) findQuorumConfirmation(rangeConfirmedAt clock.Instant, isRangeReachable bool) (confirmedAt clock.Instant, isPending bool) {
+	q, recordVoters := &e.leases.quorumState, e.getRecordVoters()
+	confirmedAt, isPending = e.findMajorityConfirmation(recordVoters)
+	q.isSeekingQuorum = e.needsConfirmationRenewal(max(confirmedAt, e.leases.relayedConfirmationAt))
+	if !q.isSeekingQuorum || !isRangeReachable {
+		q.quorumWaitEndsAt = 0
+		return confirmedAt, isPending
+	}
+	if q.quorumWaitEndsAt == 0 {
+		q.quorumWaitEndsAt = e.clock.now.Add(settings.ConfirmationLifetime)
+	}
+	e.watchQuorumPeers(recordVoters)
+	return max(confirmedAt, min(rangeConfirmedAt, e.findNodeMajorityConfirmation())), isPending || e.clock.now < q.quorumWaitEndsAt
+}
+
+// watchQuorumPeers opens streams from a voter site to the record's voters, and within that site, whose nodes together have
+// streams to nearly all others. Other sites add no load to the record's voters.
+func (e *Engine) watchQuorumPeers(recordVoters []topology.NodeID) {
+	if site := e.cluster.FindSite(e.site); site != nil && site.IsVoter {
+		for _, id := range slices.Concat(recordVoters, e.cluster.GetSiteNodes(e.site)) {
+			e.watchPeer(id)
+		}
+	}
+}
+
+func (e *Engine) findNodeMajorityConfirmation() clock.Instant {
+	instants := make([]clock.Instant, len(e.cluster.Nodes))
+	for index, node := range e.cluster.Nodes {
+		if instants[index] = e.leases.attestations[node.ID].latestAt; node.ID == e.self.id && e.canAttestSettings() {
+			instants[index] = e.clock.now
+		}
+	}
+	slices.Sort(instants)
+	return instants[len(instants)-rangelog.GetMajority(len(instants))]
+}
+
+// canAttestSettings reports whether this node has every change that it has stored, as far as it can tell.
+func (e *Engine) canAttestSettings() bool {
+	return e.leases.areSettingsVerified || e.hasVerifiedSettingsFile() && !e.options.IsLogRolledBack && !e.options.IsLogCopied
+}
+
+// appendAttestations follows the timestamp of the settings in a renewal or in its reply.
+func (e *Engine) appendAttestations(payload []byte) []byte {
+	if !e.leases.isSeekingQuorum {
+		return payload
+	}
+	if e.canAttestSettings() {
+		payload = message.SettingsAttestation{Node: e.self.id}.AppendTo(payload)
+	}
+	for _, p := range e.peerList {
+		if directAt := e.leases.attestations[p.id].directAt; directAt != 0 && e.clock.now.Sub(directAt) < settings.ConfirmationLifetime {
+			payload = message.SettingsAttestation{Node: p.id, Age: e.clock.now.Sub(directAt)}.AppendTo(payload)
+		}
+	}
+	return payload
+}
+
+// receiveAttestation takes a time of this node that precedes the sending of the record, or zero.
+func (e *Engine) receiveAttestation(from *peer, x *settingsExchange, sentAfter clock.Instant, d *message.Decoder) {
+	received := d.ReadSettingsAttestation()
+	if !d.IsValid() || sentAfter == 0 || uint64(x.peerTimestamp) != e.settings.Timestamp || e.cluster.GetNode(received.Node) == nil {
+		return
+	}
+	if e.leases.attestations == nil {
+		e.leases.attestations = map[topology.NodeID]attestation{}
+	}
+	known, attestedAt := e.leases.attestations[received.Node], sentAfter.Add(-received.Age)
+	if known.latestAt = max(known.latestAt, attestedAt); received.Node == from.id {
+		known.directAt = max(known.directAt, attestedAt)
+	}
+	e.leases.attestations[received.Node] = known
+}
+
+// convertRunningTime returns the elapsed time of an earlier getRunningTime, or zero if the machine has been suspended since.
+func (e *Engine) convertRunningTime(runningTime clock.Instant) clock.Instant {
+	if elapsed := runningTime.Add(e.clock.suspendedTime); runningTime != 0 && elapsed > e.clock.reading.ResumedAt {
+		return elapsed
+	}
+	return 0
+}
