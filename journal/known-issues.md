@@ -9,17 +9,6 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | Argued only | Designs were rejected without being built |
 | No attempt | Nothing was built for what remains |
 
-## Lost writes
-
-| Issue and journal file | Expected failure | State | Note |
-|---|---|---|---|
-
-## Wrong answers
-
-| Issue and journal file | Expected failure | State | Note |
-|---|---|---|---|
-| [`cuts-at-earlier-release`](bugs/tools-trust-earlier-release.md) | `TestCutIncludesRenewalAtLeaderOfEarlierRelease` | Attempt failed; no fix possible | No exact answer exists. A refusal is possible, but its offline prototype refused half of the times |
-
 ## Outages
 
 | Issue and journal file | Expected failure | State | Note |

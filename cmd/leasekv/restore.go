@@ -85,5 +85,8 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 	if report == nil {
 		return err
 	}
+	if report.MayOmitRenewals {
+		printWarning("an earlier release recorded this time; if a node or backup create then ran 15a9483, a key that was renewed just before its deadline can be missing")
+	}
 	return errors.Join(err, c.printResult(output, report))
 }

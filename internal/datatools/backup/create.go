@@ -147,13 +147,20 @@ func (j *CreateJob) takeOverBackup(ctx context.Context, runID string) (*manifest
 	if err != nil {
 		return nil, err
 	}
+	present, err := j.Cluster.GetCurrentCursor(ctx)
+	if err != nil {
+		return nil, err
+	}
 	m, err := updateManifest(ctx, j.Store, func(m *manifest) error {
 		if m.Creator == "" {
 			if len(createRun.selectNames(names))+len(pruneRun.selectNames(names)) > 0 {
 				return fmt.Errorf("%w: %s is missing", ErrDamaged, manifestName)
 			}
 			m.ClusterID, m.RangeCount, m.KeyPatterns = j.Cluster.GetClusterID(), j.Cluster.GetRangeCount(), j.Cluster.GetKeyPatterns()
+			m.FirstExactTime = 1
 		}
+		// Both times have passed, and the run covers its target time.
+		m.FirstExactTime = cmp.Or(m.FirstExactTime, min(getLatestTime(present), changestream.Time(j.targetTime.Load())))
 		m.Creator, m.CommitCount, m.IsFinished = runID, 0, false
 		return j.checkSource(m)
 	})

@@ -57,6 +57,9 @@ type manifest struct {
 	LastSequence uint64            `json:"last_sequence"`
 	// BaseTime is the time of the base segment, which includes the changes up to it.
 	BaseTime changestream.Time `json:"base_time_ms,omitempty"`
+	// FirstExactTime is a time from which every leader is known to have recorded the deadlines that it renewed. It is zero
+	// if an earlier release wrote the manifest last, because those accepted the leaders of release 15a9483.
+	FirstExactTime changestream.Time `json:"first_exact_time_ms,omitempty"`
 
 	// Cursor follows the last segment.
 	Cursor *changestream.Cursor `json:"cursor"`
@@ -137,6 +140,10 @@ func (m *manifest) appendSegments(segments []segment, cursor *changestream.Curso
 	if m.SnapshotTime != 0 && end >= start {
 		m.Windows, m.SnapshotTime = append(m.Windows, window{Interval{start.ConvertToTime(), end.ConvertToTime()}, m.LastSequence}), 0
 	}
+}
+
+func (m *manifest) isKnownExact(t changestream.Time) bool {
+	return m.FirstExactTime != 0 && t >= m.FirstExactTime
 }
 
 func (m *manifest) listIntervals() (intervals []Interval) {

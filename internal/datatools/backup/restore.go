@@ -208,6 +208,7 @@ func (j *RestoreJob) applyPlan(ctx context.Context, plan restorePlan) (err error
 		defer writer.Close()
 	}
 	j.report = &RestoreReport{Time: plan.state.point.time.ConvertToTime(), IsDryRun: j.IsDryRun, Unchanged: plan.unchangedCount}
+	j.report.MayOmitRenewals = !plan.state.catalog.isKnownExact(plan.state.point.time)
 	j.Progress.beginStep("restoring", plan.state.selectedCount+plan.deletionCount)
 	if err := plan.state.visitSelectedRecords(ctx, max(transferCount, 2*j.NodeCount), func(record changestream.Record, isLive bool) error {
 		if isLive {

@@ -68,6 +68,8 @@ type RestoreReport struct {
 	Unchanged int64     `json:"unchanged"`
 	Skipped   int64     `json:"skipped"`
 	Rejected  int64     `json:"rejected"`
+	// MayOmitRenewals is set unless the backup shows that no leader ran release 15a9483 at Time.
+	MayOmitRenewals bool `json:"may_omit_renewals,omitempty"`
 	// Outcomes has the first maxListedOutcomeCount arguments of ReportOutcome.
 	Outcomes []json.RawMessage `json:"keys,omitempty"`
 }
