@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -28,6 +29,7 @@ import (
 
 // secureDeployment is a cluster made as docs/security.md describes: each node has a directory with only its files.
 type secureDeployment struct {
+	executable        string // Empty for this build.
 	operatorDirectory string
 	hostsDirectory    string
 	cluster           *topology.Cluster
@@ -36,23 +38,32 @@ type secureDeployment struct {
 
 func newSecureDeployment(t *testing.T, extraHosts ...string) *secureDeployment {
 	t.Helper()
-	d := &secureDeployment{operatorDirectory: t.TempDir(), hostsDirectory: t.TempDir()}
+	return newSecureDeploymentOf(t, executable, "--clock none", extraHosts...)
+}
+
+func newSecureDeploymentOf(t *testing.T, executablePath, initFlags string, extraHosts ...string) *secureDeployment {
+	t.Helper()
+	d := &secureDeployment{executable: executablePath, operatorDirectory: t.TempDir(), hostsDirectory: t.TempDir()}
 	basePort, err := devcluster.FindFreeBasePort(3 + len(extraHosts))
 	require.NoError(t, err)
 	hosts := "london europe 127.0.0.1\nsydney oceania 127.0.0.1\ntokyo asia 127.0.0.1\n" + strings.Join(extraHosts, "\n")
 	require.NoError(t, os.WriteFile(filepath.Join(d.operatorDirectory, "hosts"), []byte(hosts), 0o600))
-	d.runTool(t, fmt.Sprintf("init --hosts hosts --ranges 8 --base-port %d --clock none --set memory_limit=128MiB", basePort))
+	d.runTool(t, fmt.Sprintf("init --hosts hosts --ranges 8 --base-port %d --set memory_limit=128MiB %s", basePort, initFlags))
 	configuration, err := config.Load(filepath.Join(d.operatorDirectory, "cluster.toml"))
 	require.NoError(t, err)
 	d.cluster, d.deploymentID = configuration.Cluster, configuration.DeploymentID
 	return d
 }
 
+func (d *secureDeployment) newCommand(t *testing.T, arguments string) *exec.Cmd {
+	command := exec.CommandContext(t.Context(), cmp.Or(d.executable, executable), strings.Fields(arguments)...)
+	command.Dir = d.operatorDirectory
+	return command
+}
+
 func (d *secureDeployment) runTool(t *testing.T, arguments string) string {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), executable, strings.Fields(arguments)...)
-	command.Dir = d.operatorDirectory
-	output, err := command.CombinedOutput()
+	output, err := d.newCommand(t, arguments).CombinedOutput()
 	if err != nil {
 		t.Fatalf("leasekv %s: %v\n%s", arguments, err, output)
 	}
@@ -83,7 +94,7 @@ func (d *secureDeployment) startNode(t *testing.T, nodeName string) *exec.Cmd {
 	logFile, err := os.Create(filepath.Join(d.hostsDirectory, nodeName, "log"))
 	require.NoError(t, err)
 	defer logFile.Close()
-	command := exec.CommandContext(t.Context(), executable, "serve", "--node", nodeName, "--data-dir", "data", "--runtime-dir", "run", "--log-format", "json")
+	command := d.newCommand(t, "serve --data-dir data --runtime-dir run --log-format json --node "+nodeName)
 	command.Dir, command.Stderr = filepath.Join(d.hostsDirectory, nodeName), logFile
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The end of t.Context has killed it.
