@@ -29,3 +29,5 @@ Otherwise every majority has the change, and the command returns no earlier than
 
 **A failed attempt** let only the voters of range 0 confirm. That ended the bug in its test, but a range with all its voters running lost its confirmation when range 0 lost its majority (`TestMajorityOfOneRangeStaysConfirmedWhileOtherVotersAreDown`).
 Three failed machines would thus stop every key. A majority of all voter nodes was not built: with five sites of two nodes, two lost sites and one more node would stop the ranges that still have three voters.
+
+**Later fixed** by [two quorums](../user-confirmation-quorums.md).

@@ -39,3 +39,7 @@ It ran on two backups that `15a9483` followed for 36 s on world8, with id-keys, 
 | Of those, keys that a client tried to renew | 0 | 2 |
 
 So it refused half of the times and the default one, nearly always without cause, and nothing can repair a backup that is already recorded. That is worse than the omission, and the prototype was dropped.
+
+## Later
+
+The [minimum version](../minimum-version.md) replaced these checks and their tests by one refusal. The omission in existing backups is now an assumption in docs/guarantees.md.

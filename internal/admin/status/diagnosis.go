@@ -40,7 +40,7 @@ func (n *Node) CheckServing() error {
 	case n.IsRemoved:
 		return errors.New("this node has been removed from the cluster")
 	case n.IsUnconfirmed && n.UnavailableRangeCount == 0 && n.ClusterID != "":
-		return errors.New("no majority of the voters has confirmed this node's settings")
+		return errors.New("no quorum has confirmed this node's settings")
 	case n.UnavailableRangeCount == 0 || n.ClusterID == "":
 		return nil
 	case len(n.Blockages) > 0:

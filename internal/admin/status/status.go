@@ -22,7 +22,7 @@ type Node struct {
 	LowestPeerWireVersion int `json:"lowest_peer_wire_version"`
 	// IsRemoved is set once a peer has proved that the node is no longer a member.
 	IsRemoved bool `json:"is_removed"`
-	// IsUnconfirmed is set unless a majority of voters has recently confirmed the node's settings and users.
+	// IsUnconfirmed is set unless a quorum has recently confirmed the node's settings and users.
 	IsUnconfirmed bool `json:"is_unconfirmed"`
 	// IsFaultInjectionEnabled is set if the node runs with --emulate-wan.
 	IsFaultInjectionEnabled bool `json:"is_fault_injection_enabled"`
