@@ -52,9 +52,13 @@ var userConfirmationScenarios = []scenario{
 		s.requireConfirmations(false, otherHolders)
 		s.requireConfirmations(true, recordHolders)
 	}},
-	{"record-voters-are-down", 3, 4, useDisjointVoters, func(s *simulation) {
+	{"record-voters-are-down", 3, 4, func(chosen *settings) {
+		useDisjointVoters(chosen)
+		chosen.startsAtVersion8, chosen.leasePeriod, chosen.minLatency, chosen.maxLatency = true, 2*time.Second, 150*time.Millisecond, 160*time.Millisecond
+	}, func(s *simulation) {
 		recordHolders, otherHolders := s.groupNodes()
-		s.changeUsers(1)
+		s.finishUpgrade(s.getNode(1))
+		s.requireConfirmations(true, slices.Concat(otherHolders, recordHolders))
 		s.crashNodes(recordHolders[:3]...)
 		s.requireConfirmations(true, slices.Concat(otherHolders, recordHolders[3:]))
 	}},
