@@ -82,7 +82,7 @@ func (s *server) startShards() (err error) {
 	shards := new(shardSet)
 	shards.engines, err = replica.NewEngineSet(replica.Options{
 		NodeID: s.self.ID, Cluster: cluster, LeasePeriod: settings.LeasePeriod, Visibility: replica.NewVisibilityPolicy(settings.Visibility), Settings: s.getSettings(),
-		AreSettingsUnverified: s.settings.isUnverified, ReportSettingsVerified: s.markSettingsVerified,
+		HasNoUsers: s.credentials == nil, AreSettingsUnverified: s.settings.isUnverified, ReportSettingsVerified: s.markSettingsVerified,
 		MemoryBytes: s.capacity.limits.GetScalableMemoryBytes(), CheckpointInterval: checkpointInterval, DigestInterval: digestPeriod / time.Duration(leaderRangeCount),
 		SiteAsymmetries: settings.Clock.SiteAsymmetries, HasDelayedReads: s.readDelay.hasDelayedReads,
 		Clock: s.clock, Random: rand.New(rand.NewChaCha8(seed)), Logger: s.logger,

@@ -83,6 +83,8 @@ type Options struct {
 	AreSettingsUnverified bool
 	// ReportSettingsVerified, unless nil, is called once the Host has every change that this node may have lost.
 	ReportSettingsVerified func()
+	// HasNoUsers is equal at all nodes. Without users, the readiness of a node depends on no cluster-wide quorum.
+	HasNoUsers bool
 	// Shard is set by NewEngineSet.
 	Shard topology.Shard
 	// MemoryBytes is the budget from which the bounds of logs and queues are derived.

@@ -62,7 +62,7 @@ func (s EngineSet) GetConfirmation() Confirmation {
 
 // appendConfirmationAge relays the confirmation to nodes that reach no quorum themselves.
 func (e *Engine) appendConfirmationAge(payload []byte, holder *voterStream) []byte {
-	if e.leases.settingsConfirmedAt == 0 || !e.cluster.SupportsSettingsQuorums() && holder.hasLease && !e.isNeighbor(holder.peer) {
+	if e.leases.settingsConfirmedAt == 0 || !e.needsSettingsQuorum() && holder.hasLease && !e.isNeighbor(holder.peer) {
 		return payload
 	}
 	return message.ConfirmationAge(e.clock.now.Sub(e.leases.settingsConfirmedAt)).AppendTo(payload)
@@ -96,7 +96,7 @@ func (e *Engine) recordConfirmation(s *holderStream, echoAt clock.Instant) {
 func (e *Engine) updateConfirmation() {
 	e.verifySettings()
 	confirmedAt, isPending := e.findRangeConfirmation()
-	if e.cluster.SupportsSettingsQuorums() {
+	if e.needsSettingsQuorum() {
 		confirmedAt, isPending = e.findQuorumConfirmation(confirmedAt, isPending)
 	}
 	confirmedAt = max(confirmedAt, e.leases.relayedConfirmationAt)

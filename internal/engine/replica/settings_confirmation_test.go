@@ -191,3 +191,12 @@ func TestRestartedVotersConfirmEachOther(t *testing.T) {
 		}
 	}
 }
+
+func TestMajorityOfOneRangeSufficesWithoutUsers(t *testing.T) {
+	for stoppedIndex := range 2 {
+		c := newClusterWithNeighbors(t, 1, 1)
+		c.nodes[stoppedIndex].isStopped, c.nodes[1-stoppedIndex].engine.options.HasNoUsers = true, true
+		c.runFor(10 * time.Second)
+		require.Equal(t, Confirmed, c.nodes[1-stoppedIndex].getConfirmation(), "stoppedIndex %d", stoppedIndex)
+	}
+}

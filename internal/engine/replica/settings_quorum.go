@@ -29,6 +29,10 @@ type attestation struct {
 	latestAt clock.Instant
 }
 
+func (e *Engine) needsSettingsQuorum() bool {
+	return !e.options.HasNoUsers && e.cluster.SupportsSettingsQuorums()
+}
+
 func (e *Engine) getRecordVoters() []topology.NodeID {
 	id := e.cluster.LocateKey([]byte(command.MembershipKey))
 	if r := e.replicas[id].Load(); r != nil && r.isPlaced {
