@@ -80,7 +80,7 @@ func (c *importCommand) Run(ctx context.Context, output io.Writer) error {
 	return errors.Join(err, c.printResult(output, report))
 }
 
-// openHistory gives job its start cursor and checkpoint. An import needs neither the admin ports nor cluster version 7,
+// openHistory gives job its start cursor and checkpoint. An import does not need the admin ports,
 // as cursors do.
 func (c *importCommand) openHistory(ctx context.Context, options changestream.Options, job *importer.Job) error {
 	startContext, cancel := context.WithTimeout(ctx, startCursorTimeout)

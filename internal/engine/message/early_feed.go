@@ -5,7 +5,7 @@ import (
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 )
 
-// UncommittedEntry is an entry of the sender's Raft log that has the term of the one before it. It needs cluster version 7.
+// UncommittedEntry is an entry of the sender's Raft log that has the term of the one before it.
 type UncommittedEntry struct{ Entry *rangelog.Entry }
 
 // AppendTo implements Record.

@@ -1,7 +1,6 @@
 package message
 
 // Exhaustion follows each HolderReport of a holder that has no capacity for more data. Its value is a capacity.Resource.
-// Wire version 6 ignores it.
 type Exhaustion uint8
 
 // AppendTo appends the record, or nothing if it is zero.

@@ -69,7 +69,7 @@ func (d *Decoder) ReadHolderReport() HolderReport {
 	}
 }
 
-// LoadReport follows a HolderReport from wire version 7 on.
+// LoadReport follows a HolderReport.
 type LoadReport struct {
 	// UtilizationPercent is the share of its CPU capacity that the holder uses.
 	UtilizationPercent uint64

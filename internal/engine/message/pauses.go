@@ -6,7 +6,7 @@ import (
 	"github.com/leasekv/leasekv/internal/core/field"
 )
 
-// Pauses follows a HolderReport, from wire version 7 on, if the holder has recently needed a CPU and got none.
+// Pauses follows a HolderReport if the holder has recently needed a CPU and got none.
 type Pauses struct {
 	Level uint8
 	Total time.Duration

@@ -72,7 +72,7 @@ type Proposal struct {
 	AfterIndex uint64
 	// IsResent is set if another copy may exist. A refusal of such a request would prove nothing.
 	IsResent bool
-	// Priority is a command.Priority. Wire version 6 knows only 0 and 1.
+	// Priority is a command.Priority.
 	Priority   uint64
 	RelayCount uint64
 	// Age estimates the time from the client's send until the receipt of this record.
@@ -138,7 +138,7 @@ type Forward struct {
 	// OldestPredecessor is the sequence from which the receiver must have had the sender's forwards, to keep their order.
 	OldestPredecessor uint64
 	Payload           []byte
-	Priority          uint64 // As in Proposal. Wire version 6 omits it.
+	Priority          uint64 // As in Proposal.
 	Deadline          Deadline
 }
 

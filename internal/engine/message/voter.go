@@ -80,7 +80,7 @@ type RecoveryQuery struct {
 	Generation   recovery.Generation
 	Last         storage.Position
 	DurableIndex uint64
-	// MaxEntryBytes is the size after which the answer takes no further entry, or zero for no limit. Wire version 7 ignores it.
+	// MaxEntryBytes is the size after which the answer takes no further entry, or zero for no limit.
 	MaxEntryBytes uint64
 }
 
@@ -106,7 +106,7 @@ func (d *Decoder) ReadRecoveryQuery() RecoveryQuery {
 type RecoveryAnswer struct {
 	Nonce uint64
 	recovery.Answer
-	// Ancestry distinguishes epochs of one number. Wire version 6 lacks it.
+	// Ancestry distinguishes epochs of one number.
 	Ancestry lineage.Ancestry
 }
 

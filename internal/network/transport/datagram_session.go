@@ -15,7 +15,7 @@ const (
 	exporterLabel = "EXPORTER-leasekv-datagram"
 	// maxTakenBytes is the step in which the receive window follows the Handler.
 	maxTakenBytes = 1 << 20
-	// maxReceiveQueueBytes stops a sender that continues beyond its receive window, as those of wire version 6 do.
+	// maxReceiveQueueBytes stops a sender that continues beyond its receive window.
 	maxReceiveQueueBytes = receiveQueueLimit + MaxMessageSize
 )
 

@@ -123,7 +123,7 @@ func ParseTransaction(protocol int, watches []Watch, commands [][][]byte) (*Requ
 }
 
 // NewExpiryRequest returns a request that deletes those of keys that have expired. The keys are distinct, and belong
-// to one range. Wire version 6 allows only one.
+// to one range.
 func NewExpiryRequest(keys ...[]byte) *Request {
 	watches := make([]Watch, len(keys))
 	for index, key := range keys {

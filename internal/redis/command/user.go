@@ -5,7 +5,7 @@ import "github.com/leasekv/leasekv/internal/base/wire"
 // userMarker takes the position of the encoding version. The user's name and the request follow.
 const userMarker = 0x55
 
-// AppendWithUser is Append with User. Nodes decode it from cluster version 7.
+// AppendWithUser is Append with User.
 func (r *Request) AppendWithUser(buffer []byte) []byte {
 	if r.User != "" {
 		buffer = wire.AppendBytes(append(buffer, userMarker), []byte(r.User))

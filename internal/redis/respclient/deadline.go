@@ -10,8 +10,6 @@ import (
 
 // NodeClock converts local deadlines to the elapsed time of one connection's node, for CLIENT DEADLINE.
 type NodeClock struct {
-	// IsEnforced is set if no leader accepts a write after its deadline. Before cluster version 8, a leader of an earlier release may.
-	IsEnforced bool
 	// The node's time was at least nodeTime at receivedAt.
 	nodeTime   time.Duration
 	receivedAt time.Time
@@ -23,7 +21,7 @@ func (c *NodeClock) RecordReply(reply *protocol.Reply, receivedAt time.Time) {
 		return
 	}
 	nodeTime := time.Duration(reply.Elements[0].Integer) * time.Millisecond
-	*c = NodeClock{IsEnforced: reply.Elements[1].Integer == 1, nodeTime: max(nodeTime, c.getMinNodeTime(receivedAt)), receivedAt: receivedAt}
+	*c = NodeClock{nodeTime: max(nodeTime, c.getMinNodeTime(receivedAt)), receivedAt: receivedAt}
 }
 
 // HasReading reports whether the node's release has deadlines.
