@@ -12,11 +12,12 @@ and the side without a removal [kept serving the removed user](bugs/node-serves-
 A removal is in force once the nodes without it hold neither quorum. An ordinary change commits in the record's range, so that normally leaves one case: most nodes, with a majority of some other range,
 are cut off from the record's voters. They receive the same messages as if those voters had crashed, when they must keep serving. No system that serves through that crash can refuse here, so `user` reports `NOT in force`.
 
-**Mechanism.** Each lease reply has the age of the sender's confirmation, so a healthy cluster needs little else. A node whose confirmation is over 1 s old attests, in its renewals and replies,
-for itself and for the peers that have attested to it. If it is at a voter site, it also opens streams to the record's voters and within its site. It then knows of every node within two hops.
+**Mechanism.** Each lease reply has the age of the sender's confirmation, which thus travels around each site's ring of streams. A node whose confirmation is over 1 s old attests, in its renewals and replies,
+for itself and for the peers that have attested to it. If it is at a voter site, it also opens a stream to its site's holder of the record, and 250 ms later to the record's voters and its whole site. It then knows of every node within two hops.
 
 - Relaying attestations transitively would count a few more nodes, but every message would list the whole cluster.
-- Permanent streams from all voters to the record's voters would save a hop, but multiply the lease work of those five nodes.
+- The first version opened streams to the record's voters at once, also at a start. With 40 sites of 25 nodes, the busiest node then had 159 peers and sent 3,754 messages a second. A permanent tree in each voter site gave 45 and 984.
+  `TestNodeCostDoesNotGrowWithSiteSize` refused both; with 3 nodes a site and no further stream the figures are 41 and 921.
 - A majority of the nodes counts only together with a majority of some range. Otherwise one voter with many holders would serve the change stream to a removed user.
 - An emptied node attests nothing until it has been confirmed, since it may have lost the removal. A non-voter on an undeclared snapshot cannot know that.
 

@@ -62,10 +62,11 @@ func (s EngineSet) GetConfirmation() Confirmation {
 
 // appendConfirmationAge relays the confirmation to nodes that reach no quorum themselves.
 func (e *Engine) appendConfirmationAge(payload []byte, holder *voterStream) []byte {
-	if e.leases.settingsConfirmedAt == 0 || !e.needsSettingsQuorum() && holder.hasLease && !e.isNeighbor(holder.peer) {
+	confirmedAt := max(e.leases.settingsConfirmedAt, e.leases.relayedConfirmationAt)
+	if confirmedAt == 0 || !e.needsSettingsQuorum() && holder.hasLease && !e.isNeighbor(holder.peer) {
 		return payload
 	}
-	return message.ConfirmationAge(e.clock.now.Sub(e.leases.settingsConfirmedAt)).AppendTo(payload)
+	return message.ConfirmationAge(e.clock.now.Sub(confirmedAt)).AppendTo(payload)
 }
 
 func (e *Engine) isNeighbor(p *peer) bool {

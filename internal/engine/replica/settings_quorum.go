@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/cluster/settings"
@@ -15,12 +17,16 @@ import (
 // majority of the voters of the membership record's range, or a majority of all nodes. A change is in force once it has
 // reached a member of every such quorum. Most nodes have no stream to either, and get the age of a confirmation from a peer.
 
+// maxRelayWait is how long a node of a voter site asks only its site's holders of the record for a confirmation.
+const maxRelayWait = confirmationRenewalAge / 4
+
 // quorumState is the node-level state of those quorums.
 type quorumState struct {
 	// isSeekingQuorum is set while the confirmation is older than confirmationRenewalAge. Only then are the nodes counted.
-	isSeekingQuorum  bool
-	quorumWaitEndsAt clock.Instant
-	attestations     map[topology.NodeID]attestation
+	isSeekingQuorum bool
+	// quorumMissingSince is zero unless that is so although the voters of a range confirm the settings.
+	quorumMissingSince clock.Instant
+	attestations       map[topology.NodeID]attestation
 }
 
 // attestation has the latest times at which a node had no newer settings than this one.
@@ -33,8 +39,12 @@ func (e *Engine) needsSettingsQuorum() bool {
 	return !e.options.HasNoUsers && e.cluster.SupportsSettingsQuorums()
 }
 
+func (e *Engine) locateRecord() topology.RangeID {
+	return e.cluster.LocateKey([]byte(command.MembershipKey))
+}
+
 func (e *Engine) getRecordVoters() []topology.NodeID {
-	id := e.cluster.LocateKey([]byte(command.MembershipKey))
+	id := e.locateRecord()
 	if r := e.replicas[id].Load(); r != nil && r.isPlaced {
 		return r.getVoters()
 	}
@@ -46,24 +56,28 @@ func (e *Engine) findQuorumConfirmation(rangeConfirmedAt clock.Instant, isRangeR
 	q, recordVoters := &e.leases.quorumState, e.getRecordVoters()
 	confirmedAt, isPending = e.findMajorityConfirmation(recordVoters)
 	q.isSeekingQuorum = e.needsConfirmationRenewal(max(confirmedAt, e.leases.relayedConfirmationAt))
-	if !q.isSeekingQuorum || !isRangeReachable {
-		q.quorumWaitEndsAt = 0
-		return confirmedAt, isPending
+	if !q.isSeekingQuorum || e.needsConfirmationRenewal(rangeConfirmedAt) {
+		q.quorumMissingSince = 0
+		return confirmedAt, isPending || isRangeReachable
 	}
-	if q.quorumWaitEndsAt == 0 {
-		q.quorumWaitEndsAt = e.clock.now.Add(settings.ConfirmationLifetime)
-	}
-	e.watchQuorumPeers(recordVoters)
-	return max(confirmedAt, min(rangeConfirmedAt, e.findNodeMajorityConfirmation())), isPending || e.clock.now < q.quorumWaitEndsAt
+	q.quorumMissingSince = cmp.Or(q.quorumMissingSince, e.clock.now)
+	missingFor := e.clock.now.Sub(q.quorumMissingSince)
+	e.watchQuorumPeers(missingFor)
+	return max(confirmedAt, min(rangeConfirmedAt, e.findNodeMajorityConfirmation())), isPending || missingFor < settings.ConfirmationLifetime
 }
 
-// watchQuorumPeers opens streams from a voter site to the record's voters, and within that site, whose nodes together have
-// streams to nearly all others. Other sites add no load to the record's voters.
-func (e *Engine) watchQuorumPeers(recordVoters []topology.NodeID) {
-	if site := e.cluster.FindSite(e.site); site != nil && site.IsVoter {
-		for _, id := range slices.Concat(recordVoters, e.cluster.GetSiteNodes(e.site)) {
-			e.watchPeer(id)
-		}
+// watchQuorumPeers opens streams at a voter site, whose nodes together have streams to nearly all others. The site's ring of streams
+// normally suffices, so a node that has just started gives that time.
+func (e *Engine) watchQuorumPeers(missingFor time.Duration) {
+	if site := e.cluster.FindSite(e.site); site == nil || !site.IsVoter || e.leases.settingsConfirmedAt == 0 && missingFor <= confirmationRenewalAge {
+		return
+	}
+	watched := e.cluster.GetHolders(e.site, e.locateRecord())
+	if missingFor > maxRelayWait {
+		watched = slices.Concat(e.getRecordVoters(), e.cluster.GetSiteNodes(e.site))
+	}
+	for _, id := range watched {
+		e.watchPeer(id)
 	}
 }
 
