@@ -115,6 +115,7 @@ func (l *readLink) addReply(reply, refusal []byte) (isAttemptEnd bool, _ error) 
 		l.replies, l.refusal = reply, refusal
 		return false, nil
 	}
+	l.pool.answeredCount.Add(1)
 	l.replyCount, l.replies, l.refusal = 0, nil, nil
 	l.attempts, l.unansweredSize = slices.Delete(l.attempts, 0, 1), l.unansweredSize-a.size
 	if len(l.attempts) == 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/redis/protocol"
@@ -19,6 +20,7 @@ const (
 	// handshakeCPUTime is about what a TLS handshake costs each side. A pool runs one handshake at a time, and one more for each
 	// handshakeCPUTime of round trip. More would take the CPU from the reads, and so call for yet more links.
 	handshakeCPUTime    = time.Millisecond
+	maxDialDelay        = 20 * handshakeCPUTime
 	redialDelay         = 100 * time.Millisecond
 	readLinkIdleTimeout = time.Minute
 	poolIdleTimeout     = 5 * time.Minute
@@ -38,6 +40,7 @@ type readPool struct {
 	waitingAttempts      []readAttempt
 	dialCount            int
 	redialAt, lastUsedAt instant
+	answeredCount        atomic.Int64 // Of attempts.
 }
 
 func (r *Reader) getPool(key poolKey) *readPool {
@@ -106,8 +109,22 @@ func (p *readPool) dialIfNeeded(now instant) {
 	}
 }
 
+// delayDial waits for up to maxDialDelay while the pool's links keep answering. They drain a burst sooner than a handshake ends.
+func (p *readPool) delayDial() {
+	for startedAt := readClock(); readClock()-startedAt < maxDialDelay; {
+		answeredCount := p.answeredCount.Load()
+		if answeredCount == 0 {
+			return
+		}
+		if time.Sleep(handshakeCPUTime); p.answeredCount.Load() == answeredCount {
+			return
+		}
+	}
+}
+
 func (p *readPool) runLink() {
 	r := p.reader
+	p.delayDial()
 	c, err := r.router.dialNode(r.ctx, p.poolKey)
 	l := &readLink{pool: p, connection: c, progressAt: readClock()}
 	r.mutex.Lock()
