@@ -14,7 +14,7 @@ import (
 
 // Limits of one request. Sizes are in bytes.
 const (
-	MaxKeySize       = 4 << 10
+	MaxKeySize       = protocol.MaxKeySize
 	MaxValueSize     = 1 << 20
 	MaxRequestSize   = protocol.MaxRequestSize
 	MaxReplySize     = protocol.MaxReplySize

@@ -1,3 +1,4 @@
+// Package respclient converts the deadlines of the proxy's writes to the clocks of its nodes.
 package respclient
 
 import (
