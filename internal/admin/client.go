@@ -196,8 +196,11 @@ func (c *Client) openResponse(ctx context.Context, method, path string, body any
 	if c.access.UserName != "" {
 		request.SetBasicAuth(c.access.UserName, c.access.Password)
 	}
+	if body != nil { // A node that refuses the request closes the connection, and a write of the body would then hide the refusal.
+		request.Header.Set("Expect", "100-continue")
+	}
 	// The transport ignores proxy variables, and keeps no idle connection that a node restart could invalidate.
-	httpClient := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialTLSContext: c.access.DialContext}}
+	httpClient := http.Client{Transport: &http.Transport{DisableKeepAlives: true, ExpectContinueTimeout: requestTimeout, DialTLSContext: c.access.DialContext}}
 	response, err := httpClient.Do(request)
 	if err != nil {
 		return nil, err

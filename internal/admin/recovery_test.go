@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
@@ -35,4 +36,15 @@ func TestOlderRecoveryIsRefused(t *testing.T) {
 	require.NoError(t, client.DistributeCluster())
 	err := client.Connector.CallNode(t.Context(), &client.Cluster.Nodes[0], time.Minute, http.MethodPut, ClusterPath, client.Cluster, nil)
 	require.ErrorContains(t, err, "newer release")
+}
+
+// The command repeats a request with a certificate only if it receives the refusal.
+func TestRefusalOfLargeFencesIsReceived(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusForbidden) }))
+	defer server.Close()
+	client, fences := NewClient(server.Listener.Addr().String()), make([]forcedrecovery.Fence, 4096)
+	for range 200 {
+		var refusal *ResponseError
+		require.ErrorAs(t, client.Call(t.Context(), http.MethodPost, FencesPath, fences, nil), &refusal)
+	}
 }
