@@ -118,6 +118,7 @@ func TestChangesAndExportCommands(t *testing.T) {
 	changes.requireChange(`{"key":"card:2","value":"active","user":"app"}`)
 	limitedArguments := []string{"changes", "--user", "fraud", "--cursor-file", cursorPath + ".fraud"}
 	limited := startChanges(t, cluster, limitedArguments[1:]...)
+	waitUntil(t, func() error { return client.Echo(t.Context(), "reconnected").Err() })
 	require.NoError(t, client.MSet(ctx, "secret:{3}", "1", "card:{3}", "").Err())
 	limited.requireChange(`{"key":"card:{3}","value":"","user":"app"}`)
 	limited.stopProcess()
