@@ -369,7 +369,7 @@ func (e *Engine) runTick() {
 	e.flushDueAt, e.nextFlushAt = e.clock.now, e.clock.now
 	if stall > e.timing.GetSilenceTimeout() {
 		e.healthMonitor.lastBehindAt, e.healthMonitor.lastOutageAt = e.clock.now, e.clock.now
-		e.maintenance.lastPauseAt = e.clock.now
+		e.maintenance.lastPauseAt, e.maintenance.lastPauseDuration = e.clock.now, stall
 	}
 	if stall > 0 {
 		e.recordStall(stall)

@@ -24,6 +24,7 @@ const (
 // expiryState is the node-level state of rule R10.
 type expiryState struct {
 	lastPauseAt          clock.Instant // The end of the last pause in which the origins may have taken this node as failed.
+	lastPauseDuration    time.Duration
 	nextExpiryScanAt     clock.Instant
 	isScanningExpiry     bool
 	expiryCursor         int // The index in replicaList at which deletions continue.

@@ -112,6 +112,12 @@ func (v *voter) isLateRenewal(p *proposal) bool {
 	return now.IsBounded() && v.findProtectedDeadline(p, convertToUnixMilliseconds(now.Latest)) != noProtectedDeadline && p.request.CanRenewKey()
 }
 
+// mayHaveUnreadRenewals reports whether a pause that was long enough to make a renewal late has just ended. The leader then
+// reads its sockets before it appends any write.
+func (e *Engine) mayHaveUnreadRenewals() bool {
+	return e.maintenance.lastPauseDuration > rangelog.SealLimit/2 && e.clock.now.Sub(e.maintenance.lastPauseAt) < 2*e.timing.GetRenewalInterval()
+}
+
 // prioritizeLateRenewals sorts the queue by arrival if it has a late renewal. It admits those renewals and their
 // predecessors at once, because the writes behind them may have a higher priority.
 func (v *voter) prioritizeLateRenewals() {

@@ -126,7 +126,7 @@ func (e *Engine) openBatch() {
 // awaitBatch reports whether the proposals wait for a later flush.
 func (v *voter) awaitBatch() bool {
 	e := v.replica.engine
-	if e.isExactStampExpected() {
+	if e.isExactStampExpected() || e.mayHaveUnreadRenewals() {
 		return true // Each tick requests a step.
 	}
 	if e.scheduler.isBatchOpen || e.visibility.Load().Mode != ScheduleAll || !e.maySchedule(v.proposals[len(v.proposals)-1].request) {

@@ -39,12 +39,16 @@ var renewalScenarios = []scenario{
 		s.crashNode(s.getNode(1))
 		s.requireReply(renewal, formatInteger(1))
 	}},
-	{"renewal-waits-in-socket-of-paused-leader", 3, 2, useScheduledWrites, func(s *simulation) {
+	{"renewal-waits-in-socket-of-paused-leader", 3, 2, func(chosen *settings) {
+		useScheduledWrites(chosen)
+		chosen.minLatency, chosen.maxLatency = 10*time.Millisecond, 20*time.Millisecond
+	}, func(s *simulation) {
 		const duration = 1500 * time.Millisecond
 		s.runUntilRenewalTime()
 		s.pauseProcess(s.getNode(1).process, duration)
 		s.crashNode(s.getNode(2))                                                                     // Node 1 stays the leader.
-		s.stallMessages(duration+20*time.Millisecond, allNodes, nodeIDs{1}, transport.RequestChannel) // Its tick precedes its input.
+		s.stallMessages(duration+60*time.Millisecond, allNodes, nodeIDs{1}, transport.RequestChannel) // Its tick precedes its input.
+		s.scheduleAfterDeadline(func() { s.startWrite(1, 1) })
 		s.requireReply(s.startTemplate(4, "PERSIST key"), formatInteger(1))
 	}},
 	{"renewal-after-deadline-finds-no-key", 3, 2, useNoSeals, func(s *simulation) {
