@@ -37,7 +37,9 @@ In `TestRenewalFromAnotherNodeAtFailedLeaderFindsItsKey`, 16 of 16 renewals find
 | `b1d367f` | 18, 18, 18 |
 | The parts above | 40, 40, 40. The paused voter stayed the leader of its ranges, and sealed them before it read its sockets |
 | A paused leader waits too | 60, 60, 60 |
-| The same, and clients of the voters write other keys of those slots just after the deadline | 45, 45, 45. The paused leader can read such a write first |
+| The same, and clients of the voters write other keys of those slots just after the deadline | 45, 45, 45 |
+| A leader reads its sockets for 100 ms after a long pause, before it appends a write | 60, 45, 45. The simulator shows that race, but it was a wrong guess about these runs |
+| Voters pass old proposals to a candidate that has just returned | 60 in 8 of 8 runs. The resumed voter had won an election, and had missed the origin's copies |
 
 The wait after a pause first used the measured round trip, which is zero while all holders look silent. It now uses the longest allowed one.
 

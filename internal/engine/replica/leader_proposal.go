@@ -29,6 +29,7 @@ type proposal struct {
 	acceptDeadline clock.Instant
 
 	receivedAt clock.Instant
+	copiedTo   *peer // The last candidate that got a copy.
 	ticket     policy.Ticket[pacedWrite]
 	request    *command.Request
 	// records are the request's keys as of loadedIndex, and nil until they are loaded.
@@ -211,10 +212,13 @@ func (v *voter) processProposals() {
 }
 
 // copyProposals sends the candidate the proposals that only this voter has, so that they are there when it wins.
+// A candidate that has just returned also gets those that it may have missed and that may be late renewals (rule R10).
 func (v *voter) copyProposals(candidate *peer) {
+	now := v.replica.getCurrentArrival().Time
 	for _, p := range v.proposals {
-		if !p.IsResent {
-			p.IsResent = true
+		mayBeMissed := p.copiedTo != candidate && p.receivedAt < candidate.stableSince && getFirstProtectedTime(p.Arrival) <= now
+		if !p.IsResent || mayBeMissed {
+			p.IsResent, p.copiedTo = true, candidate
 			v.replica.sendProposal(candidate, p)
 		}
 	}

@@ -119,6 +119,7 @@ var mutations = []mutation{
 	{"r10-renewal-not-awaited-by-new-leader", "engine/replica/expiry_write.go", "< e.grants.maxHolderRoundTrip+e.timing.GetRenewalInterval()", "< 0"},
 	{"r10-renewal-not-awaited-after-pause", "engine/replica/expiry_write.go", "e.maintenance.lastPauseAt != 0", "false"},
 	{"r10-renewal-not-read-after-pause", "engine/replica/leader_schedule.go", " || e.mayHaveUnreadRenewals()", ""},
+	{"r10-renewal-not-copied-to-candidate", "engine/replica/leader_proposal.go", "mayBeMissed := ", "mayBeMissed := false && "},
 	{"r10-local-watch-of-expired-key", "redis/command/watch.go", `r.GetName() == "watch"`, "false"},
 	{"once-ignores-id-key", "redis/command/once.go", "if !state.Exists {", "if true {"},
 	{"r5-expiry-by-latest", "redis/command/expiry.go", "expiresAt <= e.now.Earliest/", "expiresAt <= e.now.Latest/"},

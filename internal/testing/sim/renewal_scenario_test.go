@@ -51,6 +51,19 @@ var renewalScenarios = []scenario{
 		s.scheduleAfterDeadline(func() { s.startWrite(1, 1) })
 		s.requireReply(s.startTemplate(4, "PERSIST key"), formatInteger(1))
 	}},
+	{"renewal-reaches-returning-voter", 3, 2, useScheduledWrites, func(s *simulation) {
+		deadline := s.setExpiringKey()
+		s.runFor(deadline - s.now - renewalMargin - 150*time.Millisecond)
+		s.dropMessages(nodeIDs{1}, nodeIDs{3})
+		s.startWrite(1, 1) // Only node 2 gets this entry, so it must win the election.
+		s.runFor(150 * time.Millisecond)
+		s.crashNode(s.getNode(1))
+		s.addLinkFault(1300*time.Millisecond, linkFault{lossChance: 1, isAffected: func(from, to *node, _ transport.Channel) bool { return from.id == 2 || to.id == 2 }})
+		s.stallMessages(1800*time.Millisecond, nodeIDs{3}, allNodes, transport.RaftChannel)
+		s.stallMessages(2900*time.Millisecond, nodeIDs{4}, nodeIDs{2}, transport.RequestChannel)
+		s.schedule(1700*time.Millisecond, func() { s.startWrite(3, 1) })
+		s.requireReply(s.startTemplate(4, "PERSIST key"), formatInteger(1))
+	}},
 	{"renewal-after-deadline-finds-no-key", 3, 2, useNoSeals, func(s *simulation) {
 		s.stallRecordLoads(s.runUntilRenewalTime() + 300*time.Millisecond)
 		s.runFor(renewalMargin)
