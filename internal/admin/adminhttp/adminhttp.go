@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
@@ -19,6 +20,9 @@ const (
 	DeploymentHeader = "Leasekv-Deployment"
 	NodeHeader       = "Leasekv-Node"
 )
+
+// RequestTimeout bounds a request whose response is not a stream.
+const RequestTimeout = 30 * time.Second
 
 // MaxResponseBytes has room for the copies of topology.SlotCount ranges with their lineages.
 const MaxResponseBytes = 32 << 20
@@ -37,6 +41,12 @@ func (e *ResponseError) Error() string {
 type Target struct {
 	DeploymentID uint64 // Zero if the configuration has no deployment_id.
 	NodeName     string // Empty in a request for any node.
+}
+
+// SetHeaders names t in a request.
+func (t Target) SetHeaders(header http.Header) {
+	header.Set(DeploymentHeader, topology.FormatID(t.DeploymentID))
+	header.Set(NodeHeader, url.QueryEscape(t.NodeName))
 }
 
 // Endpoint is the admin port of one node.
@@ -65,14 +75,16 @@ func (e Endpoint) OpenResponse(ctx context.Context, method, path string, body an
 		return nil, err
 	}
 	if e.Target != nil {
-		request.Header.Set(DeploymentHeader, topology.FormatID(e.Target.DeploymentID))
-		request.Header.Set(NodeHeader, url.QueryEscape(e.Target.NodeName))
+		e.Target.SetHeaders(request.Header)
 	}
 	if e.Access.UserName != "" {
 		request.SetBasicAuth(e.Access.UserName, e.Access.Password)
 	}
+	if body != nil { // A node that refuses the request closes the connection, and a write of the body would then hide the refusal.
+		request.Header.Set("Expect", "100-continue")
+	}
 	// The transport ignores proxy variables, and keeps no idle connection that a node restart could invalidate.
-	httpClient := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialTLSContext: e.Access.DialContext}}
+	httpClient := http.Client{Transport: &http.Transport{DisableKeepAlives: true, ExpectContinueTimeout: RequestTimeout, DialTLSContext: e.Access.DialContext}}
 	response, err := httpClient.Do(request)
 	if err != nil {
 		return nil, err
