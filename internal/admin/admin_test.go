@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasekv/leasekv/internal/admin/adminhttp"
 	"github.com/leasekv/leasekv/internal/admin/status"
 	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
@@ -157,7 +158,7 @@ func TestRequestForAnotherTargetIsRefused(t *testing.T) {
 		{Target{0, "b-0"}, Target{0, "a-0"}, http.StatusMisdirectedRequest},
 	} {
 		recorder, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/status", nil)
-		test.requested.setHeaders(request.Header)
+		adminhttp.Target(test.requested).SetHeaders(request.Header)
 		test.actual.WrapHandler(NewHandler(&fakeNode{}), func() uint64 { return clusterID }).ServeHTTP(recorder, request)
 		require.Equal(t, test.expectedCode, recorder.Code, "%+v", test)
 	}

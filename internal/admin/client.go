@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -15,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasekv/leasekv/internal/admin/adminhttp"
 	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
@@ -22,12 +22,10 @@ import (
 )
 
 const (
-	requestTimeout      = 30 * time.Second
+	requestTimeout      = adminhttp.RequestTimeout
 	pollInterval        = 20 * time.Millisecond
 	maxPollInterval     = 250 * time.Millisecond
 	maxParallelRequests = 64
-	// maxResponseBytes has room for the copies of topology.SlotCount ranges with their lineages.
-	maxResponseBytes = 32 << 20
 )
 
 // userVariable names the environment variable that selects the user of NewClusterClient.
@@ -49,14 +47,7 @@ type Client struct {
 }
 
 // ResponseError is a reply with a status code other than 200.
-type ResponseError struct {
-	StatusCode int
-	Message    string // The response body.
-}
-
-func (e *ResponseError) Error() string {
-	return fmt.Sprintf("%d %s: %.500s", e.StatusCode, http.StatusText(e.StatusCode), e.Message)
-}
+type ResponseError = adminhttp.ResponseError
 
 // NewClient returns a client for the admin port at address (host:port) of a cluster without TLS.
 func NewClient(address string) *Client { return &Client{address: address} }
@@ -146,7 +137,7 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body any)
 		return nil, err
 	}
 	defer response.Close()
-	content, err := io.ReadAll(io.LimitReader(response, maxResponseBytes))
+	content, err := io.ReadAll(io.LimitReader(response, adminhttp.MaxResponseBytes))
 	if err != nil {
 		return nil, fmt.Errorf("%s %s%s: %w", method, c.address, path, err)
 	}
@@ -169,48 +160,14 @@ func (c *Client) addCertificate() (*Client, error) {
 func (c *Client) repeatWithCertificate(ctx context.Context, refusal *ResponseError, method, path string, body any) (io.ReadCloser, error) {
 	certified, err := c.addCertificate()
 	if err != nil {
-		return nil, &ResponseError{refusal.StatusCode, fmt.Sprintf("%s: %v; %s", refusal.Message, err, certificateHint)}
+		return nil, &ResponseError{StatusCode: refusal.StatusCode, Message: fmt.Sprintf("%s: %v; %s", refusal.Message, err, certificateHint)}
 	}
 	return certified.openResponse(ctx, method, path, body)
 }
 
 // openResponse returns the body of a response with status code 200.
 func (c *Client) openResponse(ctx context.Context, method, path string, body any) (io.ReadCloser, error) {
-	var encoded bytes.Buffer
-	if body != nil {
-		if err := json.NewEncoder(&encoded).Encode(body); err != nil {
-			return nil, fmt.Errorf("encode the body of %s %s: %w", method, path, err)
-		}
-	}
-	scheme := "http://"
-	if c.access.TLSConfig != nil {
-		scheme = "https://"
-	}
-	request, err := http.NewRequestWithContext(ctx, method, scheme+c.address+path, &encoded)
-	if err != nil {
-		return nil, err
-	}
-	if c.target != nil {
-		c.target.setHeaders(request.Header)
-	}
-	if c.access.UserName != "" {
-		request.SetBasicAuth(c.access.UserName, c.access.Password)
-	}
-	if body != nil { // A node that refuses the request closes the connection, and a write of the body would then hide the refusal.
-		request.Header.Set("Expect", "100-continue")
-	}
-	// The transport ignores proxy variables, and keeps no idle connection that a node restart could invalidate.
-	httpClient := http.Client{Transport: &http.Transport{DisableKeepAlives: true, ExpectContinueTimeout: requestTimeout, DialTLSContext: c.access.DialContext}}
-	response, err := httpClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	if response.StatusCode == http.StatusOK {
-		return response.Body, nil
-	}
-	defer response.Body.Close()
-	content, _ := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes)) // The status code is the error even without its text.
-	return nil, fmt.Errorf("%s %s: %w", method, request.URL, &ResponseError{StatusCode: response.StatusCode, Message: string(bytes.TrimSpace(content))})
+	return adminhttp.Endpoint{Address: c.address, Access: c.access, Target: (*adminhttp.Target)(c.target)}.OpenResponse(ctx, method, path, body)
 }
 
 // CallEach calls call with every element of nodes and its index, with bounded parallelism, and returns the

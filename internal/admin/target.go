@@ -5,24 +5,17 @@ import (
 	"net/http"
 	"net/url"
 
+	"github.com/leasekv/leasekv/internal/admin/adminhttp"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 const (
-	deploymentHeader = "Leasekv-Deployment"
-	nodeHeader       = "Leasekv-Node"
+	deploymentHeader = adminhttp.DeploymentHeader
+	nodeHeader       = adminhttp.NodeHeader
 )
 
-// Target is the node for which a request is intended. An address may have passed to a node of another cluster.
-type Target struct {
-	DeploymentID uint64 // Zero if the configuration has no deployment_id.
-	NodeName     string // Empty in a request for any node.
-}
-
-func (t Target) setHeaders(header http.Header) {
-	header.Set(deploymentHeader, topology.FormatID(t.DeploymentID))
-	header.Set(nodeHeader, url.QueryEscape(t.NodeName))
-}
+// Target is the node for which a request is intended.
+type Target adminhttp.Target
 
 // WrapHandler returns a handler that refuses the requests that name another target than t.
 func (t Target) WrapHandler(handler http.Handler, getClusterID func() uint64) http.Handler {
