@@ -55,13 +55,13 @@ type Change struct {
 type ChangeDeadlines struct {
 	// ExpiredAt is the deadline of the key if the change is its expiry.
 	ExpiredAt Time
-	// RenewedDeadline is the earliest deadline that the change's entry found unexpired, and may have renewed. The entry
+	// RenewedExpiration is the earliest deadline that the change's entry found unexpired, and may have renewed. The entry
 	// and all before it in its range began before that deadline, so every cut from then on includes them, whatever their Time.
-	RenewedDeadline Time
+	RenewedExpiration Time
 }
 
 // GetCutTime returns the time from which a cut includes the change, and with it all earlier changes of its range.
-func (c *Change) GetCutTime() Time { return min(c.Time, cmp.Or(c.RenewedDeadline, c.Time)) }
+func (c *Change) GetCutTime() Time { return min(c.Time, cmp.Or(c.RenewedExpiration, c.Time)) }
 
 // Snapshot describes the state of one range at one log position.
 type Snapshot struct {

@@ -38,7 +38,7 @@ func (c *Cursor) GetCompleteTime() Time {
 	return slices.MinFunc(c.Ranges, func(a, b RangeCursor) int { return cmp.Compare(a.CompleteTime, b.CompleteTime) }).CompleteTime
 }
 
-// GetSettledTime returns the latest complete time for which every change with a RenewedDeadline up to it has been read too.
+// GetSettledTime returns the latest complete time for which every change with a RenewedExpiration up to it has been read too.
 // Only then is it known which keys had expired at that time.
 func (c *Cursor) GetSettledTime() Time { return c.GetCompleteTime() - c.SettlingLag }
 

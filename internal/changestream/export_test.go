@@ -24,8 +24,8 @@ func TestExportIncludesRenewalOfPassedDeadline(t *testing.T) {
 		{Record: Record{Key: []byte("in the cut")}, Time: 30},
 		{Record: Record{Key: []byte("before the renewal")}, Time: 40},
 		{Record: Record{Key: []byte("in another range")}, Time: 40, Range: 1},
-		{Record: Record{Key: []byte("renewed")}, Time: 50, ChangeDeadlines: ChangeDeadlines{RenewedDeadline: 30}},
-		{Record: Record{Key: []byte("renewed later")}, Time: 50, ChangeDeadlines: ChangeDeadlines{RenewedDeadline: 31}},
+		{Record: Record{Key: []byte("renewed")}, Time: 50, ChangeDeadlines: ChangeDeadlines{RenewedExpiration: 30}},
+		{Record: Record{Key: []byte("renewed later")}, Time: 50, ChangeDeadlines: ChangeDeadlines{RenewedExpiration: 31}},
 	}))
 	require.Equal(t, []string{"before the renewal", "in the cut", "renewed"}, slices.Sorted(maps.Keys(e.overlay)))
 }
@@ -40,7 +40,7 @@ func TestExportRefusesCutThatIncludesInexactTime(t *testing.T) {
 func TestChangesAfterCutDoNotCountTowardExportLimit(t *testing.T) {
 	newChange := func(index uint64, key string, valueBytes int, renewedDeadline Time) Change {
 		record := Record{Key: []byte(key), Value: make([]byte, valueBytes), Exists: true}
-		return Change{Record: record, Index: index, Time: 28 + Time(index), ChangeDeadlines: ChangeDeadlines{RenewedDeadline: renewedDeadline}}
+		return Change{Record: record, Index: index, Time: 28 + Time(index), ChangeDeadlines: ChangeDeadlines{RenewedExpiration: renewedDeadline}}
 	}
 	readOverlay := func(changes ...Change) ([]string, error) {
 		e := newExporter(scriptedNode{changes: changes}.connectClient(t), "", &Cursor{Ranges: []RangeCursor{{Term: 1, Index: 1}}})

@@ -146,7 +146,7 @@ func (f *Frame) AppendTo(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(buffer,
 		snapshotEndFlag*wire.EncodeBool(f.IsSnapshotEnd)|deadlinesFlag*wire.EncodeBool(hasDeadlines)|inexactTimesFlag*wire.EncodeBool(hasInexactTimes))
 	for index := 0; hasDeadlines && index < len(f.Changes); index++ {
-		buffer = wire.AppendUvarints(buffer, uint64(f.Changes[index].ExpiredAt), uint64(f.Changes[index].RenewedDeadline))
+		buffer = wire.AppendUvarints(buffer, uint64(f.Changes[index].ExpiredAt), uint64(f.Changes[index].RenewedExpiration))
 	}
 	for index := 0; hasInexactTimes && index < len(f.Changes); index++ {
 		buffer = append(buffer, byte(wire.EncodeBool(f.Changes[index].IsTimeInexact)))

@@ -53,7 +53,7 @@ func (s *server) Submit(request *command.Request, done func(reply []byte, isLoca
 
 func (d *driver) queueCommand(request *command.Request, done func(reply []byte, isLocal bool)) {
 	queuedAt, size := getTime(), request.GetSize()+rangelog.EntryOverhead
-	if !d.hasRoomForCommand() {
+	if !d.hasCapacityForCommand() {
 		done(command.EncodeTryAgain("too many commands are queued at this node"), false)
 		return
 	}

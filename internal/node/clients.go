@@ -20,7 +20,7 @@ const memoryPerConnection = 128 << 10
 
 func (s *server) createClientServer() (func() error, error) {
 	options := resp.Options{
-		NodeID: s.self.ID, Version: s.options.Version, Keyspace: newLimitedKeyspace(s.keyspace, s.getMaxUntrustedConnections()/2), RecordLocalRead: s.latencies.reads.Record,
+		NodeID: s.self.ID, Version: s.options.Version, KeyScanner: newLimitedKeyspace(s.keyspace, s.getMaxUntrustedConnections()/2), RecordLocalRead: s.latencies.reads.Record,
 		MaxTotalMemory: int(s.capacity.limits.GetScalableMemoryBytes() / 8), MaxConnections: int(s.options.Config.MemoryLimit / memoryPerConnection),
 		GetClusterClientAddress: s.options.Config.GetClusterClientAddress, GetUsage: s.getUsage, CheckServing: s.checkServing, IsRestarted: s.hadClusterID,
 		CursorTags: s.loadCursorTags(), SaveCursorTags: s.saveCursorTags,

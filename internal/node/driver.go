@@ -126,8 +126,8 @@ func (d *driver) receiveMessage(from topology.NodeID, channel transport.Channel,
 	return true
 }
 
-// hasRoomForCommand leaves commands more room than messages, which wait instead of being refused.
-func (d *driver) hasRoomForCommand() bool {
+// hasCapacityForCommand leaves commands more room than messages, which wait instead of being refused.
+func (d *driver) hasCapacityForCommand() bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.calls.GetSize(callqueue.ClientPriority) < 4*d.maxQueuedBytes

@@ -10,9 +10,9 @@ import (
 	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
-func TestQueuedLargeMessageLeavesRoomForCommands(t *testing.T) {
+func TestQueuedLargeMessageLeavesCapacityForCommands(t *testing.T) {
 	d := newDriver(&replica.Options{MemoryBytes: 64 << 20})
 	require.True(t, d.receiveMessage(2, transport.RequestChannel, make([]byte, command.MaxReplySize), false))
 	require.False(t, d.receiveMessage(2, transport.RequestChannel, nil, false), "the queue is full for messages")
-	require.True(t, d.hasRoomForCommand())
+	require.True(t, d.hasCapacityForCommand())
 }

@@ -13,12 +13,12 @@ import (
 
 // limitedKeyspace bounds the connections that clients' commands open to other nodes, about one for each interval.
 type limitedKeyspace struct {
-	keyspace        resp.Keyspace
+	keyspace        resp.KeyScanner
 	connectionLimit int
 	connections     *semaphore.Weighted
 }
 
-func newLimitedKeyspace(keyspace resp.Keyspace, connectionLimit int) limitedKeyspace {
+func newLimitedKeyspace(keyspace resp.KeyScanner, connectionLimit int) limitedKeyspace {
 	return limitedKeyspace{keyspace, connectionLimit, semaphore.NewWeighted(int64(connectionLimit))}
 }
 

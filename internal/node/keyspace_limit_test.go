@@ -13,13 +13,13 @@ import (
 	"github.com/leasekv/leasekv/internal/redis/resp"
 )
 
-type blockingKeyspace struct {
-	resp.Keyspace
+type blockingKeyScanner struct {
+	resp.KeyScanner
 	intervalCount atomic.Int64
 	released      chan struct{}
 }
 
-func (k *blockingKeyspace) CountKeys(_ context.Context, intervals []resp.RangeInterval) (int64, error) {
+func (k *blockingKeyScanner) CountKeys(_ context.Context, intervals []resp.RangeInterval) (int64, error) {
 	k.intervalCount.Add(int64(len(intervals)))
 	<-k.released
 	return 0, nil
@@ -27,7 +27,7 @@ func (k *blockingKeyspace) CountKeys(_ context.Context, intervals []resp.RangeIn
 
 func TestConcurrentKeyCountsOpenFewConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		blocking := &blockingKeyspace{released: make(chan struct{})}
+		blocking := &blockingKeyScanner{released: make(chan struct{})}
 		limited := newLimitedKeyspace(blocking, 25)
 		for range 100 {
 			go func() {
@@ -43,18 +43,18 @@ func TestConcurrentKeyCountsOpenFewConnections(t *testing.T) {
 	})
 }
 
-func (k *blockingKeyspace) ScanKeys(context.Context, uint64, topology.RangeID, int) ([][]byte, uint64, error) {
+func (k *blockingKeyScanner) ScanKeys(context.Context, uint64, topology.RangeID, int) ([][]byte, uint64, error) {
 	<-k.released
 	return nil, 0, nil
 }
 
 func TestKeyspaceQueryOfBlockedStoreEndsWithinAnswerTime(t *testing.T) {
-	for name, runQuery := range map[string]func(context.Context, resp.Keyspace) error{
-		"count": func(ctx context.Context, k resp.Keyspace) error { _, err := k.CountKeys(ctx, nil); return err },
-		"scan":  func(ctx context.Context, k resp.Keyspace) error { _, _, err := k.ScanKeys(ctx, 0, 1, 1); return err },
+	for name, runQuery := range map[string]func(context.Context, resp.KeyScanner) error{
+		"count": func(ctx context.Context, k resp.KeyScanner) error { _, err := k.CountKeys(ctx, nil); return err },
+		"scan":  func(ctx context.Context, k resp.KeyScanner) error { _, _, err := k.ScanKeys(ctx, 0, 1, 1); return err },
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			blocking, startedAt := &blockingKeyspace{released: make(chan struct{})}, time.Now()
+			blocking, startedAt := &blockingKeyScanner{released: make(chan struct{})}, time.Now()
 			time.AfterFunc(time.Minute, func() { close(blocking.released) })
 			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 			defer cancel()

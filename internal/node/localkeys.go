@@ -28,7 +28,7 @@ type copyReader struct {
 	end topology.RangeID
 	// barriers is filled for all remaining ranges at the first wait, so that the waits overlap.
 	barriers map[topology.RangeID]replica.StoreBarrier
-	// laterBarriers is filled likewise, whenever a deadline may have passed since a range's barrier.
+	// laterBarriers is filled likewise, whenever an expiration time may have passed since a range's barrier.
 	laterBarriers map[topology.RangeID]replica.StoreBarrier
 }
 
@@ -73,13 +73,13 @@ func (r *copyReader) awaitBarrier(ctx context.Context, rangeID topology.RangeID,
 	return isValid, isStored
 }
 
-// awaitOverwrites returns once the store has every write that preceded a deadline that passed covers.
+// awaitOverwrites returns once the store has every write that preceded an expiration time that passed covers.
 func (r *copyReader) awaitOverwrites(ctx context.Context, rangeID topology.RangeID, barrier replica.StoreBarrier, passed rangelog.Seal) error {
 	if mayMiss, err := barrier.MayMissOverwrite(passed); !mayMiss || err != nil {
 		return err
 	}
-	if !r.laterBarriers[rangeID].FollowsDeadlines(passed) {
-		r.createBarriers(rangeID + 1) // This fixes the deadlines that count in the remaining ranges.
+	if !r.laterBarriers[rangeID].FollowsExpirations(passed) {
+		r.createBarriers(rangeID + 1) // This fixes the expiration times that count in the remaining ranges.
 		r.laterBarriers = r.buildBarriers(rangeID)
 	}
 	if _, isStored := r.awaitBarrier(ctx, rangeID, r.laterBarriers[rangeID]); !isStored {

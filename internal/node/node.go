@@ -79,7 +79,7 @@ type server struct {
 	transport   *transport.Transport
 	clients     *resp.Server
 	readDelay   readDelayProbe
-	keyspace    resp.Keyspace
+	keyspace    resp.KeyScanner
 	adminRoutes []admin.Route
 	health      healthMonitor
 	settings    settingsState

@@ -105,10 +105,10 @@ func (s *server) discardCorruptStore(path string, cause error, hasSingleCopy boo
 		s.logger.Warn("only one other voter has some ranges, and may need records of retained_path; it is deleted once two have them, if the disk is full", "retained_path", retainedPath)
 		return nil
 	}
-	return s.makeRoomForStore(retainedPath, retainedBytes)
+	return s.freeSpaceForStore(retainedPath, retainedBytes)
 }
 
-func (s *server) makeRoomForStore(retainedPath string, retainedBytes int64) error {
+func (s *server) freeSpaceForStore(retainedPath string, retainedBytes int64) error {
 	space, err := s.getFileSystem().GetSpace(retainedPath)
 	// The new store may reach 1.5 times its data before it collects garbage.
 	if requiredBytes := retainedBytes*3/2 + s.capacity.limits.GetDiskReserveBytes(); err == nil && space.AvailableBytes < requiredBytes {

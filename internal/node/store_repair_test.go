@@ -12,13 +12,13 @@ import (
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
-func TestCorruptStoreIsDeletedOnlyWithoutRoom(t *testing.T) {
+func TestCorruptStoreIsDeletedOnlyWithoutFreeSpace(t *testing.T) {
 	s, path := &server{logger: slog.New(slog.DiscardHandler)}, filepath.Join(t.TempDir(), "store")
 	space, err := s.getFileSystem().GetSpace(filepath.Dir(path))
 	require.NoError(t, err)
 	for _, storeBytes := range []int64{1, space.TotalBytes} {
 		require.NoError(t, os.MkdirAll(path, 0o700))
-		require.NoError(t, s.makeRoomForStore(path, storeBytes))
+		require.NoError(t, s.freeSpaceForStore(path, storeBytes))
 		_, err := os.Stat(path)
 		require.Equal(t, storeBytes > 1, os.IsNotExist(err))
 	}

@@ -53,13 +53,13 @@ type Archive struct {
 	retainUntil time.Time
 	isActive    bool
 	isUndecided bool
-	hasRoom     bool
+	hasCapacity bool
 	writeErr    error // The last since Maintain.
 }
 
 // OpenArchive loads the list of files at path, which need not exist. Files that have another checksumSeed count as damaged.
 func OpenArchive(path string, checksumSeed uint64, logger *slog.Logger) (*Archive, error) {
-	a := &Archive{path: path, checksumSeed: checksumSeed, logger: logger, hasRoom: true}
+	a := &Archive{path: path, checksumSeed: checksumSeed, logger: logger, hasCapacity: true}
 	entries, err := os.ReadDir(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -143,7 +143,7 @@ func (a *Archive) writeBlocks(blocks []block) {
 
 func (a *Archive) writeChunk(source block, startOffset int64) (isWritten bool) {
 	a.mutex.Lock()
-	isEnabled := a.isActive && a.hasRoom
+	isEnabled := a.isActive && a.hasCapacity
 	hasFile := len(a.files) > 0 && a.files[len(a.files)-1].blockStart == source.blockStart
 	a.mutex.Unlock()
 	if !isEnabled {
@@ -186,7 +186,7 @@ func (a *Archive) Maintain(now time.Time, maxBytes, spareBytes int64) error {
 		totalBytes += a.files[index].size
 	}
 	maxBytes = min(maxBytes, totalBytes+spareBytes)
-	a.isActive, a.hasRoom = now.Before(a.retainUntil), maxBytes > 0
+	a.isActive, a.hasCapacity = now.Before(a.retainUntil), maxBytes > 0
 	var deleted, completed []blockFile
 	for len(a.files) > 0 && (!a.isActive || totalBytes > maxBytes || now.Sub(a.files[0].modifiedAt) > MaxRetention) {
 		totalBytes, deleted, a.files = totalBytes-a.files[0].size, append(deleted, a.files[0]), a.files[1:]

@@ -190,8 +190,8 @@ func (f *Follower) getDeadlines(entry *rangelog.Entry, writeIndex int) (deadline
 	if !f.IncludesDeadlines {
 		return deadlines
 	}
-	if deadlines.RenewedDeadline = changestream.Time(entry.RenewedDeadline); entry.ExpiredDeadlines != nil {
-		deadlines.ExpiredAt = changestream.Time(entry.ExpiredDeadlines[writeIndex])
+	if deadlines.RenewedExpiration = changestream.Time(entry.RenewedExpiration); entry.PassedExpirations != nil {
+		deadlines.ExpiredAt = changestream.Time(entry.PassedExpirations[writeIndex])
 	}
 	return deadlines
 }

@@ -16,7 +16,7 @@ type settler struct {
 // zero if the store cannot be read, which makes the reader turn to another node.
 func (s *settler) limitProvenTime(proof Proof) changestream.Time {
 	s.candidateTime = cmp.Or(s.candidateTime, proof.completeTime)
-	isUnsettled, err := proof.HasUnsealedDeadline(int64(s.candidateTime))
+	isUnsettled, err := proof.HasUnsealedExpiration(int64(s.candidateTime))
 	if err != nil {
 		return 0
 	}

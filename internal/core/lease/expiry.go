@@ -8,9 +8,9 @@ import (
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
-// ReadTime is the start of a read, in Unix milliseconds, against which rule R10 evaluates deadlines.
+// ReadTime is the start of a read, in Unix milliseconds, against which rule R10 evaluates expiration times.
 type ReadTime struct {
-	// earliest has certainly passed. No node has shown a later deadline than horizon as expired by its clock.
+	// earliest has certainly passed. No node has shown a later expiration time than horizon as expired by its clock.
 	earliest, horizon int64
 }
 
@@ -20,7 +20,7 @@ func (v *View) GetReadTime(now clock.Interval) ReadTime {
 	if now.IsBounded() {
 		return startedAt
 	}
-	// Latest would turn every read of a key with a deadline into an entry. The view has every seal that any node uses.
+	// Latest would turn every read of a key with an expiration time into an entry. The view has every seal that any node uses.
 	startedAt.horizon = startedAt.earliest
 	for _, pending := range v.Entries[v.VisibleIndex-v.StoredIndex:] {
 		startedAt.horizon = max(startedAt.horizon, pending.SealedUntil)
@@ -31,42 +31,42 @@ func (v *View) GetReadTime(now clock.Interval) ReadTime {
 	return startedAt
 }
 
-// RaiseHorizon leaves the unsealed deadlines up to unixNanoseconds to the log, which is safe for any time.
+// RaiseHorizon leaves the unsealed expiration times up to unixNanoseconds to the log, which is safe for any time.
 func (t ReadTime) RaiseHorizon(unixNanoseconds int64) ReadTime {
 	t.horizon = max(t.horizon, time.Duration(unixNanoseconds).Milliseconds())
 	return t
 }
 
-// DeadlineState is what a read knows about the deadline of a record.
-type DeadlineState uint8
+// ExpirationState is what a read knows about the expiration time of a record.
+type ExpirationState uint8
 
 const (
-	// BeforeDeadline lets the read return the record.
-	BeforeDeadline DeadlineState = iota
-	// AfterDeadline lets the read take the key as absent.
-	AfterDeadline
-	// NearDeadline is a sealed deadline that may have passed during the read, which must start again after it.
-	NearDeadline
-	// UnsealedDeadline may have passed, and only the log can decide whether the key has expired.
-	UnsealedDeadline
+	// BeforeExpiration lets the read return the record.
+	BeforeExpiration ExpirationState = iota
+	// AfterExpiration lets the read take the key as absent.
+	AfterExpiration
+	// NearExpiration is a sealed expiration time that may have passed during the read, which must start again after it.
+	NearExpiration
+	// UnsealedExpiration may have passed, and only the log can decide whether the key has expired.
+	UnsealedExpiration
 )
 
-// EvaluateDeadline implements rule R10 for a record with a deadline, as of visibleIndex. readClock returns the
+// EvaluateExpiration implements rule R10 for a record with an expiration time, as of visibleIndex. readClock returns the
 // current expiry interval.
-func (v *View) EvaluateDeadline(record *storage.Record, visibleIndex uint64, startedAt ReadTime, readClock func() clock.Interval) DeadlineState {
+func (v *View) EvaluateExpiration(record *storage.Record, visibleIndex uint64, startedAt ReadTime, readClock func() clock.Interval) ExpirationState {
 	isSealed := v.Seals.CoversRecord(record) || rangelog.FindSeal(v.Entries[v.VisibleIndex-v.StoredIndex:visibleIndex-v.StoredIndex], record) != nil
 	switch {
 	case !isSealed && record.ExpiresAt <= startedAt.horizon:
-		return UnsealedDeadline
+		return UnsealedExpiration
 	case !isSealed:
-		return BeforeDeadline
+		return BeforeExpiration
 	case record.ExpiresAt <= startedAt.earliest:
-		return AfterDeadline
-	// The view is newer than startedAt, so it may have entries that became visible after the deadline.
+		return AfterExpiration
+	// The view is newer than startedAt, so it may have entries that became visible after the expiration time.
 	case record.ExpiresAt > time.Duration(readClock().Latest).Milliseconds():
-		return BeforeDeadline
+		return BeforeExpiration
 	default:
-		return NearDeadline
+		return NearExpiration
 	}
 }
 

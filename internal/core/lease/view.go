@@ -64,17 +64,17 @@ func (v *View) GetVisibleIndex(now clock.Interval) uint64 {
 }
 
 // FindBlocker returns the latest entry or intent after visibleIndex that writes one of the keys and that another
-// node might show by now (rule R4). The position is zero if there is none. A postponed entry with a relative deadline
+// node might show by now (rule R4). The position is zero if there is none. A postponed entry with a relative expiration time
 // counts too: a read that skipped it would prove that the key lives shorter than its TTL.
 func (v *View) FindBlocker(hashes []rangelog.KeyHash, visibleIndex uint64, now clock.Interval) storage.Position {
 	for index := len(v.Intents) - 1; index >= 0; index-- {
 		if pending := &v.Intents[index]; pending.MayBeVisible(now) && pending.Keys.HasAnyHash(hashes) &&
-			(pending.HasRelativeDeadline || !v.IsPostponed(pending.Index, pending.Schedule, now)) {
+			(pending.HasRelativeExpiration || !v.IsPostponed(pending.Index, pending.Schedule, now)) {
 			return pending.Position
 		}
 	}
 	for _, pending := range slices.Backward(v.Entries[visibleIndex-v.StoredIndex:]) {
-		if pending.MayBeVisible(now) && pending.Keys.HasAnyHash(hashes) && (pending.HasRelativeDeadline || !v.IsPostponed(pending.Index, pending.Schedule, now)) {
+		if pending.MayBeVisible(now) && pending.Keys.HasAnyHash(hashes) && (pending.HasRelativeExpiration || !v.IsPostponed(pending.Index, pending.Schedule, now)) {
 			return pending.Position
 		}
 	}

@@ -76,7 +76,7 @@ type Entry struct {
 	Stamp       Schedule
 	Keys        KeySet
 	SealedUntil int64 // Seal.Until of a SealEntry, and otherwise zero.
-	DeadlineEffects
+	ExpirationEffects
 	Writes []storage.Write
 
 	Kind EntryKind

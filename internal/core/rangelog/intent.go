@@ -13,11 +13,11 @@ import (
 type Intent struct {
 	storage.Position
 	Schedule
-	Keys                KeySet
-	SealedUntil         int64 // As in Entry.
-	HasRelativeDeadline bool  // As in Entry.
-	Restriction         *Restriction
-	SeenAt              clock.Instant
+	Keys                  KeySet
+	SealedUntil           int64 // As in Entry.
+	HasRelativeExpiration bool  // As in Entry.
+	Restriction           *Restriction
+	SeenAt                clock.Instant
 }
 
 // Restriction is the effect of an unresolved membership change on this holder's lease (rule R2).

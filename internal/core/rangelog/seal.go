@@ -10,16 +10,16 @@ import (
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
-// SealLimit is how far a sealed deadline can be ahead of the true time (rule R10). Every release must agree on it.
+// SealLimit is how far a sealed expiration time can be ahead of the true time (rule R10). Every release must agree on it.
 const SealLimit = time.Second
 
-// Seal makes deadlines final (rule R10): every entry after Index takes the records that it covers as expired.
+// Seal makes expiration times final (rule R10): every entry after Index takes the records that it covers as expired.
 type Seal struct {
 	Index uint64
 	Until int64 // Unix milliseconds.
 }
 
-// CoversRecord reports whether record was written before the seal, with a deadline up to Until.
+// CoversRecord reports whether record was written before the seal, with an expiration time up to Until.
 func (s Seal) CoversRecord(record *storage.Record) bool {
 	return record.ExpiresAt != 0 && record.ExpiresAt <= s.Until && record.Version < s.Index
 }

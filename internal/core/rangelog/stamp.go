@@ -10,9 +10,9 @@ import (
 const (
 	hasStampFlag = 1 << iota
 	hasUserFlag
-	hasRelativeDeadlineFlag // It names no field.
-	hasRenewedDeadlineFlag
-	hasExpiredDeadlinesFlag
+	hasRelativeExpirationFlag // It names no field.
+	hasRenewedExpirationFlag
+	hasPassedExpirationsFlag
 	isStampInexactFlag // It names no field.
 )
 
@@ -21,7 +21,7 @@ const typicalStampSize = 16
 
 // AppendStamp completes the data of a command entry. stamp is zero if the entry's timestamp is its visibility time, so a
 // scheduled entry without a user does not grow.
-func AppendStamp(data []byte, stamp Schedule, isInexact bool, user string, effects DeadlineEffects) []byte {
+func AppendStamp(data []byte, stamp Schedule, isInexact bool, user string, effects ExpirationEffects) []byte {
 	flags := hasStampFlag*wire.EncodeBool(stamp != Schedule{}) | hasUserFlag*wire.EncodeBool(user != "") | effects.getFlags() |
 		isStampInexactFlag*wire.EncodeBool(isInexact)
 	if flags != 0 {
@@ -48,7 +48,7 @@ func (e *Entry) readStamp(reader *wire.Reader) {
 		e.userOffset = uint32(len(e.Data) - reader.GetRemainingSize())
 		reader.ReadBytes()
 	}
-	e.DeadlineEffects, e.IsStampInexact = readDeadlineEffects(reader, flags, len(e.Writes)), flags&isStampInexactFlag != 0
+	e.ExpirationEffects, e.IsStampInexact = readExpirationEffects(reader, flags, len(e.Writes)), flags&isStampInexactFlag != 0
 }
 
 // GetTime returns the leader's timestamp in Unix nanoseconds. It is zero for an entry without writes, and for an

@@ -15,19 +15,19 @@ func TestStampEncoding(t *testing.T) {
 		schedule, stamp Schedule
 		isInexact       bool
 		user            string
-		effects         DeadlineEffects
+		effects         ExpirationEffects
 		expectedSize    int
 	}{
 		{schedule: when}, {schedule: when, user: "app", expectedSize: 5}, {stamp: when, expectedSize: 8}, {stamp: when, user: "app", expectedSize: 12},
-		{schedule: when, effects: DeadlineEffects{HasRelativeDeadline: true}, expectedSize: 1},
-		{stamp: when, user: "app", effects: DeadlineEffects{true, 1.8e12, []int64{1.7e12}}, expectedSize: 24},
+		{schedule: when, effects: ExpirationEffects{HasRelativeExpiration: true}, expectedSize: 1},
+		{stamp: when, user: "app", effects: ExpirationEffects{true, 1.8e12, []int64{1.7e12}}, expectedSize: 24},
 		{stamp: when, isInexact: true, expectedSize: 8},
 	} {
 		data := EncodeCommand(RequestID{}, test.schedule, nil, []storage.Write{{Key: []byte("key")}})
 		entry, err := DecodeEntry(storage.Position{}, AppendStamp(data, test.stamp, test.isInexact, test.user, test.effects))
 		require.NoError(t, err)
 		require.Equal(t, []any{when.VisibleAt, test.stamp, test.user}, []any{entry.GetTime(), entry.Stamp, string(entry.GetUser())})
-		require.Equal(t, test.effects, entry.DeadlineEffects)
+		require.Equal(t, test.effects, entry.ExpirationEffects)
 		require.Equal(t, test.isInexact, entry.IsStampInexact)
 		require.Len(t, entry.Data, len(data)+test.expectedSize)
 		for size := len(data) + 1; size < len(entry.Data); size++ {

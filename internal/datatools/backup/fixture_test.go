@@ -267,8 +267,8 @@ func (c *modelCluster) executeRequest(request *command.Request) ([]byte, error) 
 	for index, write := range outcome.Writes {
 		converted, _ := changestream.ConvertWrite(write) // The fixture writes only plain strings.
 		change := changestream.Change{Record: converted}
-		if outcome.ExpiredDeadlines != nil {
-			change.ExpiredAt = changestream.Time(outcome.ExpiredDeadlines[index])
+		if outcome.PassedExpirations != nil {
+			change.ExpiredAt = changestream.Time(outcome.PassedExpirations[index])
 		}
 		c.appendChange(change)
 	}

@@ -13,7 +13,7 @@ import (
 const renewalMarkerTime changestream.Time = math.MaxInt64
 
 func newRenewalMarker(change changestream.Change) storedRecord {
-	return storedRecord{changestream.Record{Key: change.Key, ExpiresAt: change.RenewedDeadline}, renewalMarkerTime}
+	return storedRecord{changestream.Record{Key: change.Key, ExpiresAt: change.RenewedExpiration}, renewalMarkerTime}
 }
 
 // findRenewals sets renewalAddresses from the files at fileIndexes.

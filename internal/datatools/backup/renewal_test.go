@@ -16,7 +16,7 @@ func TestCutIncludesRenewalOfPassedDeadline(t *testing.T) {
 	for _, change := range []changestream.Change{
 		{Record: newExpiringRecord("hold", "1", 30), Time: 20},
 		{Record: newTestRecord("before the renewal"), Time: 40},
-		{Record: newExpiringRecord("hold", "1", 0), Time: 50, ChangeDeadlines: changestream.ChangeDeadlines{RenewedDeadline: 30}},
+		{Record: newExpiringRecord("hold", "1", 0), Time: 50, ChangeDeadlines: changestream.ChangeDeadlines{RenewedExpiration: 30}},
 		{Record: newTestRecord("after the renewal"), Time: 50},
 	} {
 		require.NoError(t, run.addChanges([]changestream.Change{change}))

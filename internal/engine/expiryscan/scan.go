@@ -1,4 +1,4 @@
-// Package expiryscan searches a leader's store for the deadlines to seal and the expired keys to delete (rule R10).
+// Package expiryscan searches a leader's store for the expiration times to seal and the expired keys to delete (rule R10).
 // A scan reads the disk, so it runs outside the engine.
 package expiryscan
 
@@ -25,8 +25,8 @@ const (
 	MaxRangeKeyCount = 4 * maxDeletionLength
 	// maxRangeBytesFactor bounds the values of those keys, as a multiple of Scan.MaxDeletionBytes.
 	maxRangeBytesFactor = 8
-	// deadlineSampleSize bounds the records that a scan reads to find the deadlines of one interval in a range.
-	deadlineSampleSize = 32
+	// expirationSampleSize bounds the records that a scan reads to find the expiration times of one interval in a range.
+	expirationSampleSize = 32
 	// maxSampledOnceCount bounds the id-keys of ONCE that it skips meanwhile.
 	maxSampledOnceCount = MaxRangeKeyCount
 )
@@ -51,9 +51,9 @@ type Range struct {
 type Scan struct {
 	Store     storage.Store
 	StartedAt clock.Instant
-	// ExpiredUntil is the latest deadline whose keys are deleted.
+	// ExpiredUntil is the latest expiration time whose keys are deleted.
 	ExpiredUntil int64
-	// SampledUntil is the latest deadline that is sampled for seals. Zero disables sampling.
+	// SampledUntil is the latest expiration time that is sampled for seals. Zero disables sampling.
 	SampledUntil int64
 	// MaxKeyCount is the KeyCount from which the scan deletes in no further range.
 	MaxKeyCount int
@@ -69,9 +69,9 @@ type Scan struct {
 // Result is the work that a scan has found in one range.
 type Result struct {
 	RangeID topology.RangeID
-	// Deadlines are the times to seal, in any order.
-	Deadlines []int64
-	// UnsampledUntil, unless it is zero, ends an interval in which any millisecond may be a deadline.
+	// Expirations are the times to seal, in any order.
+	Expirations []int64
+	// UnsampledUntil, unless it is zero, ends an interval in which any millisecond may be an expiration time.
 	UnsampledUntil int64
 	Deletions      []*command.Request
 }
@@ -88,7 +88,7 @@ func (s *Scan) ScanRanges(rangeCount int, getRange func(index int) Range) (resul
 			continue
 		}
 		if s.SampledUntil != 0 && s.SampledUntil != progress.sampledUntil {
-			err = s.sampleDeadlines(progress, &result)
+			err = s.sampleExpirations(progress, &result)
 		}
 		if err == nil && s.KeyCount < s.MaxKeyCount && s.StartedAt >= progress.nextDeletionAt && !progress.IsDeleting.Load() {
 			result.Deletions, err = s.buildDeletions(scanned)
@@ -97,17 +97,17 @@ func (s *Scan) ScanRanges(rangeCount int, getRange func(index int) Range) (resul
 		if err != nil {
 			return nil, fmt.Errorf("find the expiring keys of range %d: %w", scanned.ID, err)
 		}
-		if len(result.Deadlines)+len(result.Deletions) > 0 {
+		if len(result.Expirations)+len(result.Deletions) > 0 {
 			results = append(results, result)
 		}
 	}
 	return results, nil
 }
 
-// sampleDeadlines adds deadlines whose seals cover the keys up to s.SampledUntil.
-func (s *Scan) sampleDeadlines(progress *Progress, result *Result) error {
+// sampleExpirations adds expiration times whose seals cover the keys up to s.SampledUntil.
+func (s *Scan) sampleExpirations(progress *Progress, result *Result) error {
 	after := progress.sampledUntil
-	if progress.sampledUntil = s.SampledUntil; after < s.ExpiredUntil { // The previous leader may have left passed deadlines unsealed.
+	if progress.sampledUntil = s.SampledUntil; after < s.ExpiredUntil { // The previous leader may have left passed expiration times unsealed.
 		if err := s.sampleInterval(result, after, s.ExpiredUntil); err != nil {
 			return err
 		}
@@ -117,25 +117,25 @@ func (s *Scan) sampleDeadlines(progress *Progress, result *Result) error {
 }
 
 // sampleInterval omits the id-keys of ONCE, which need no seal, because only the leader reads them. A full sample with
-// few distinct deadlines does not represent the other keys, which may expire from the start of the interval on.
+// few distinct expiration times does not represent the other keys, which may expire from the start of the interval on.
 func (s *Scan) sampleInterval(result *Result, after, until int64) error {
 	var recordCount, onceCount int
-	deadlines := map[int64]bool{}
-	isFull := func() bool { return recordCount == deadlineSampleSize || onceCount == maxSampledOnceCount }
+	expirations := map[int64]bool{}
+	isFull := func() bool { return recordCount == expirationSampleSize || onceCount == maxSampledOnceCount }
 	err := s.Store.VisitExpiringKeys(result.RangeID, after, until, func(write *storage.Write) bool {
 		if write.Encoding == storage.PlainString && command.IsOnceRecord(write.Value) {
 			onceCount++
 		} else {
-			recordCount, deadlines[write.ExpiresAt] = recordCount+1, true
+			recordCount, expirations[write.ExpiresAt] = recordCount+1, true
 		}
 		return !isFull()
 	})
 	if isFull() {
-		if deadlines[until] = true; len(deadlines) <= deadlineSampleSize/4 {
-			deadlines[after+1], result.UnsampledUntil = true, until
+		if expirations[until] = true; len(expirations) <= expirationSampleSize/4 {
+			expirations[after+1], result.UnsampledUntil = true, until
 		}
 	}
-	result.Deadlines = slices.AppendSeq(result.Deadlines, maps.Keys(deadlines))
+	result.Expirations = slices.AppendSeq(result.Expirations, maps.Keys(expirations))
 	return err
 }
 

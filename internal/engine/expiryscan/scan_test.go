@@ -13,13 +13,13 @@ import (
 
 const testRangeCount = 3
 
-// newStore gives each range a key for each of deadlines.
-func newStore(t *testing.T, deadlines ...int64) storage.Store {
+// newStore gives each range a key for each of expirations.
+func newStore(t *testing.T, expirations ...int64) storage.Store {
 	store := memory.NewStore()
 	for rangeID := range topology.RangeID(testRangeCount) {
 		update := storage.Update{Range: rangeID}
-		for index, deadline := range deadlines {
-			record := storage.Record{Exists: true, Value: []byte("1"), Version: 1, ExpiresAt: deadline}
+		for index, expiresAt := range expirations {
+			record := storage.Record{Exists: true, Value: []byte("1"), Version: 1, ExpiresAt: expiresAt}
 			update.Writes = append(update.Writes, storage.Write{Key: fmt.Append(nil, index), Record: record})
 		}
 		require.NoError(t, store.Apply([]storage.Update{update}))
@@ -36,14 +36,14 @@ func runScan(t *testing.T, scan *Scan, progress *[testRangeCount]Progress) []Res
 	return results
 }
 
-func TestEachDeadlineIsSampledOnce(t *testing.T) {
+func TestEachExpirationIsSampledOnce(t *testing.T) {
 	var progress [testRangeCount]Progress
 	store := newStore(t, 500, 1500, 2500)
 	results := runScan(t, &Scan{Store: store, ExpiredUntil: 1000, SampledUntil: 1999}, &progress)
 	require.Len(t, results, 2)
-	require.ElementsMatch(t, []int64{500, 1500}, results[0].Deadlines)
+	require.ElementsMatch(t, []int64{500, 1500}, results[0].Expirations)
 	results = runScan(t, &Scan{Store: store, ExpiredUntil: 1200, SampledUntil: 2999}, &progress)
-	require.Equal(t, []int64{2500}, results[0].Deadlines)
+	require.Equal(t, []int64{2500}, results[0].Expirations)
 }
 
 func TestDeletionsContinueAtTheNextRange(t *testing.T) {

@@ -127,7 +127,7 @@ func AppendIntent(buffer []byte, rangeID topology.RangeID, announced *rangelog.E
 	}
 	buffer, offset := beginRecord(buffer, KeyIntentKind, rangeID, announced.Term, announced.Index)
 	buffer = rangelog.AppendKeySet(rangelog.AppendSchedule(buffer, announced.Schedule), &announced.Keys)
-	if announced.HasRelativeDeadline {
+	if announced.HasRelativeExpiration {
 		buffer = append(buffer, 1)
 	}
 	return finishRecord(buffer, offset, 0)
@@ -145,7 +145,7 @@ func (d *Decoder) ReadIntent() rangelog.Intent {
 		decoded.Restriction = &rangelog.Restriction{GrantDuration: field.ReadDuration(r)}
 	default:
 		decoded.Schedule, decoded.Keys = rangelog.ReadSchedule(r), rangelog.ReadKeySet(r)
-		decoded.HasRelativeDeadline = r.HasMore() && r.ReadBool()
+		decoded.HasRelativeExpiration = r.HasMore() && r.ReadBool()
 	}
 	return decoded
 }

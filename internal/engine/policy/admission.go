@@ -55,42 +55,42 @@ type Admission[Write any] struct {
 	queues    [QueueCount]ticketQueue[Write]
 	turnCount int
 	credit    Cost // Negative after a write that exceeded it.
-	// excessDebt is the cost that was not taken from credit. It is repaid at the same rate, and limits only the writes that add to it.
-	excessDebt   Cost
-	creditedAt   clock.Instant
-	admittedCost Cost
-	commits      commitWindow
+	// expansionDebt is the cost that was not taken from credit. It is repaid at the same rate, and limits only the writes that add to it.
+	expansionDebt Cost
+	creditedAt    clock.Instant
+	admittedCost  Cost
+	commits       commitWindow
 
 	// These pace the bytes by which entries exceed their requests.
-	excess           [2]excessLimiter // By getExcessClass.
-	excessWaitsUntil clock.Instant
+	expansion           [2]expansionLimiter // By getExpansionClass.
+	expansionWaitsUntil clock.Instant
 }
 
 func (a *Admission[Write]) updateCredit(now clock.Instant) {
 	if now != a.creditedAt {
 		rate := a.GetRate()
 		earned, maxCredit := Cost(rate*now.Sub(a.creditedAt).Seconds()), Cost(rate*burstDuration.Seconds())
-		a.addExcessCredit(earned, maxCredit)
-		a.credit, a.excessDebt, a.creditedAt = min(a.credit+earned, maxCredit), max(a.excessDebt-earned, 0), now
+		a.addExpansionCredit(earned, maxCredit)
+		a.credit, a.expansionDebt, a.creditedAt = min(a.credit+earned, maxCredit), max(a.expansionDebt-earned, 0), now
 	}
 }
 
 func (a *Admission[Write]) hasCredit(now clock.Instant) bool {
 	a.updateCredit(now)
-	return a.commits.hasRoom(now, 1) && a.credit > 0
+	return a.commits.hasCapacity(now, 1) && a.credit > 0
 }
 
 func (a *Admission[Write]) canAddDebt(now clock.Instant) bool {
 	a.updateCredit(now)
-	return a.excessDebt < a.getMaxQueuedCost()
+	return a.expansionDebt < a.getMaxQueuedCost()
 }
 
 func (a *Admission[Write]) getMaxCharge() Cost {
 	return Cost(a.GetRate() * maxChargeDuration.Seconds())
 }
 
-// HasRoomForSize is false for a very large write while earlier ones are not repaid.
-func (a *Admission[Write]) HasRoomForSize(now clock.Instant, size int) bool {
+// HasCapacityForSize is false for a very large write while earlier ones are not repaid.
+func (a *Admission[Write]) HasCapacityForSize(now clock.Instant, size int) bool {
 	return GetCost(size) <= a.getMaxCharge() || a.canAddDebt(now)
 }
 
@@ -158,7 +158,7 @@ func (a *Admission[Write]) chargeCost(cost Cost, queueIndex int) {
 
 func (a *Admission[Write]) chargeCredit(credit *Cost, cost Cost) {
 	charge := min(cost, a.getMaxCharge())
-	*credit, a.excessDebt, a.admittedCost = *credit-charge, a.excessDebt+cost-charge, a.admittedCost+cost
+	*credit, a.expansionDebt, a.admittedCost = *credit-charge, a.expansionDebt+cost-charge, a.admittedCost+cost
 }
 
 // CancelTicket removes a write from its queue, if it waits.
@@ -198,7 +198,7 @@ func (a *Admission[Write]) HasWaitingWrite() bool { return a.getQueuedCost(Queue
 
 // Update adapts the rate.
 func (a *Admission[Write]) Update(now clock.Instant, feedback Feedback) {
-	for _, window := range [...]*commitWindow{&a.commits, &a.excess[0].commits, &a.excess[1].commits} {
+	for _, window := range [...]*commitWindow{&a.commits, &a.expansion[0].commits, &a.expansion[1].commits} {
 		window.baseDelay = feedback.CommitDelay
 		window.advanceTime(now)
 	}

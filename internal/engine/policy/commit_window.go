@@ -9,9 +9,9 @@ import (
 const (
 	// maxCommitQueueDelay is the queueing delay that a commitWindow allows between a leader and its followers.
 	maxCommitQueueDelay = 400 * time.Millisecond
-	// burstGain multiplies a commitWindow that has had no queue for commitQueueMemory.
-	burstGain         = 3
-	commitQueueMemory = 10 * time.Second
+	// burstGain multiplies a commitWindow that has had no queue for commitQueueHistoryDuration.
+	burstGain                  = 3
+	commitQueueHistoryDuration = 10 * time.Second
 )
 
 // commitWindow bounds the writes that a leader has admitted and not committed. The rate alone does not: minRate is more
@@ -26,33 +26,33 @@ func (w *commitWindow) getMaxDelay() time.Duration { return w.baseDelay + maxCom
 
 func (w *commitWindow) hasRecentQueue() bool { return w.updatedAt < w.queuedUntil }
 
-// hasRoom reports whether the usage is below maxUsage, or below burstGain times that in a burst.
-func (w *commitWindow) hasRoom(now clock.Instant, maxUsage float64) bool {
+// hasCapacity reports whether the usage is below maxUsage, or below burstGain times that in a burst.
+func (w *commitWindow) hasCapacity(now clock.Instant, maxUsage float64) bool {
 	usage := w.GetUsage(now, w.getMaxDelay())
 	if usage >= 1 && w.getOldestAge(now) > w.getMaxDelay() {
-		w.queuedUntil = now.Add(commitQueueMemory)
+		w.queuedUntil = now.Add(commitQueueHistoryDuration)
 	}
 	return usage < maxUsage || usage < burstGain*maxUsage && !w.hasRecentQueue()
 }
 
-// CommitOffsets has the offset of the last Ticket of some writes, and those that AdmitExcess has set for them.
+// CommitOffsets has the offset of the last Ticket of some writes, and those that AdmitExpansion has set for them.
 type CommitOffsets struct {
-	Request DeliveryOffset
-	excess  [2]DeliveryOffset
+	Request   DeliveryOffset
+	expansion [2]DeliveryOffset
 }
 
 // RecordCommit takes the offsets of committed writes.
 func (a *Admission[Write]) RecordCommit(now clock.Instant, offsets CommitOffsets) {
 	a.commits.ConfirmWrites(now, offsets.Request)
-	for class, offset := range offsets.excess {
-		a.excess[class].commits.ConfirmWrites(now, offset)
+	for class, offset := range offsets.expansion {
+		a.expansion[class].commits.ConfirmWrites(now, offset)
 	}
 }
 
 // DiscardWrites takes the offsets of writes whose commit this leader will not see.
 func (a *Admission[Write]) DiscardWrites(offsets CommitOffsets) {
 	a.commits.DiscardWrites(offsets.Request)
-	for class, offset := range offsets.excess {
-		a.excess[class].commits.DiscardWrites(offset)
+	for class, offset := range offsets.expansion {
+		a.expansion[class].commits.DiscardWrites(offset)
 	}
 }

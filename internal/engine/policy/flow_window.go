@@ -33,8 +33,8 @@ func (w *FlowWindow) GetSharedSize(windowCount int) uint64 {
 	return max(w.size, MinFlowWindow/uint64(windowCount))
 }
 
-// HasRoom reports whether more may be sent.
-func (w *FlowWindow) HasRoom(maxSize uint64) bool {
+// HasCapacity reports whether more may be sent.
+func (w *FlowWindow) HasCapacity(maxSize uint64) bool {
 	return w.GetUnconfirmedBytes() < min(w.GetSize(), maxSize)
 }
 

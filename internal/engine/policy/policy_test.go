@@ -69,7 +69,7 @@ func TestFlowWindowFollowsRateAndSurvivesPause(t *testing.T) {
 	var window FlowWindow
 	now := clock.Instant(time.Hour)
 	runRound := func(offeredBytes uint64, duration time.Duration) (sentBytes uint64) {
-		for ; sentBytes < offeredBytes && window.HasRoom(maxSize); sentBytes += 1e5 {
+		for ; sentBytes < offeredBytes && window.HasCapacity(maxSize); sentBytes += 1e5 {
 			window.SentBytes += 1e5
 		}
 		now = now.Add(duration)

@@ -28,8 +28,8 @@ type ProposalWindow struct {
 	extraSize int
 }
 
-// HasRoom reports whether the unconfirmed bytes are below maxUsage times those that are delivered within delay.
-func (w *ProposalWindow) HasRoom(now clock.Instant, delay time.Duration, maxUsage float64) bool {
+// HasCapacity reports whether the unconfirmed bytes are below maxUsage times those that are delivered within delay.
+func (w *ProposalWindow) HasCapacity(now clock.Instant, delay time.Duration, maxUsage float64) bool {
 	usage := w.GetUsage(now, delay)
 	if usage < maxUsage {
 		return true

@@ -25,7 +25,7 @@ type clockState struct {
 	boundLostAt clock.Instant
 	// lastExactStampAt is the last tick at which canStampExactly held.
 	lastExactStampAt clock.Instant
-	pauseState
+	pause            pauseState
 }
 
 func (e *Engine) readClock() {
@@ -71,7 +71,7 @@ func (e *Engine) recordClockExchange(p *peer, rank uint64, exchange clock.Exchan
 	}
 	e.clock.quorum.RecordExchange(p.id, exchange, e.clock.reading.ResumedAt)
 	// A new stream cannot detect a clock pause, so recompute the quorum estimate before accepting its grants.
-	if !e.clock.expiryTime.IsBounded() || p.holderStream.IsFirstMessage() {
+	if !e.clock.expiryTime.IsBounded() || p.holderStream.state.IsFirstMessage() {
 		e.updateQuorumEstimate()
 	}
 }

@@ -10,24 +10,24 @@ import (
 
 // pauseState records the intervals that the elapsed clock has not measured correctly.
 type pauseState struct {
-	// pauseDetectedAt is when a voter last revealed a pause that the machine did not report. It counts as a resume.
-	pauseDetectedAt clock.Instant
-	// handledPauseAt is pauseDetectedAt once the leases have ended. Readers load it without the caller's lock.
-	handledPauseAt atomic.Int64
+	// detectedAt is when a voter last revealed a pause that the machine did not report. It counts as a resume.
+	detectedAt clock.Instant
+	// handledAt is detectedAt once the leases have ended. Readers load it without the caller's lock.
+	handledAt atomic.Int64
 	// suspendedTime is the part of the elapsed time that reported suspends may have inflated.
 	suspendedTime time.Duration
 }
 
 // getRunningTime returns an elapsed time that never advances too fast, which holders can compare with their own.
-func (e *Engine) getRunningTime() clock.Instant { return e.clock.now.Add(-e.clock.suspendedTime) }
+func (e *Engine) getRunningTime() clock.Instant { return e.clock.now.Add(-e.clock.pause.suspendedTime) }
 
 // recordResume is called with each reading before it replaces e.clock.reading.
 func (e *Engine) recordResume(next *clock.Reading) {
 	if e.clock.now != 0 && next.ResumedAt > e.clock.reading.ResumedAt {
-		e.clock.suspendedTime += next.ResumedAt.Sub(e.clock.now)
+		e.clock.pause.suspendedTime += next.ResumedAt.Sub(e.clock.now)
 		e.counters.ClockPauseCount++
 	}
-	next.ResumedAt = max(next.ResumedAt, e.clock.pauseDetectedAt)
+	next.ResumedAt = max(next.ResumedAt, e.clock.pause.detectedAt)
 }
 
 // detectPause ends every lease and discards the quorum estimate if reply proves that this node's clocks have stood still.
@@ -36,12 +36,12 @@ func (e *Engine) detectPause(p *peer, reply message.LeaseReply) {
 	if p == e.self || !p.holderStream.pauseDetector.CheckReply(&e.clock.reading, reply.EchoAt, reply.SentAt) {
 		return
 	}
-	e.clock.pauseDetectedAt, e.clock.reading.ResumedAt = e.clock.now, e.clock.now
+	e.clock.pause.detectedAt, e.clock.reading.ResumedAt = e.clock.now, e.clock.now
 	for _, voter := range e.peerList {
-		e.holder.DiscardGrants(&voter.ReplyTimes, e.clock.now)
+		e.holder.DiscardGrants(&voter.replyTimes, e.clock.now)
 	}
 	e.updateQuorumEstimate()
-	e.clock.handledPauseAt.Store(int64(e.clock.now))
+	e.clock.pause.handledAt.Store(int64(e.clock.now))
 	e.counters.ClockPauseCount++
 	e.logger.Warn("a voter's elapsed time has advanced further than this node's: the machine was paused with its clocks, "+
 		"and reads since then may have been stale", "voter", e.getNodeName(p.id))
@@ -52,7 +52,7 @@ func (e *Engine) detectPause(p *peer, reply message.LeaseReply) {
 func (s EngineSet) GetPauseDetectionTime() clock.Instant {
 	detectedAt := clock.Never
 	for _, e := range s {
-		detectedAt = min(detectedAt, clock.Instant(e.clock.handledPauseAt.Load()))
+		detectedAt = min(detectedAt, clock.Instant(e.clock.pause.handledAt.Load()))
 	}
 	return detectedAt
 }

@@ -213,9 +213,9 @@ func (c *testCluster) requireConvergence() {
 	origin := c.nodes[testVoterCount]
 	origin.submitWrite(func(reply []byte, _ bool) { isWritten = reply[0] == ':' })
 	c.runUntil("a successful write", func() bool { return isWritten })
-	written := origin.getReplica().Log.GetLast()
+	written := origin.getReplica().state.Log.GetLast()
 	c.runUntil("replication", func() bool {
-		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.getReplica().Visible.IsBefore(written) })
+		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.getReplica().state.Visible.IsBefore(written) })
 	})
 }
 

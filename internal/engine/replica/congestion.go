@@ -20,18 +20,18 @@ const (
 
 // congestionState is the backpressure on writes.
 type congestionState struct {
-	load                                policy.Load
-	lastOverloadAt, lastUncongestedAt   clock.Instant
-	batchingLevel                       uint8 // Each level adds half of the normal flush interval.
-	batchingChangedAt                   clock.Instant
-	saturatedShare                      float64     // Of the last second or so.
-	appendedCost                        policy.Cost // Of all commands that have entered the Raft logs.
-	originWindow                        policy.Cost // The writes that each origin may have in progress here.
-	isCongested                         bool        // This node, as it reports to the voters.
-	isUplinkFull                        bool
-	lastUnqueuedAt, nextCongestionLogAt clock.Instant
-	congestion                          policy.Congestion // The nodes that this node's proposals load.
-	transitDelay                        time.Duration     // Of those proposals, at many holders.
+	load                              policy.Load
+	lastOverloadAt, lastUncongestedAt clock.Instant
+	batchingLevel                     uint8 // Each level adds half of the normal flush interval.
+	batchingChangedAt                 clock.Instant
+	saturatedShare                    float64     // Of the last second or so.
+	appendedCost                      policy.Cost // Of all commands that have entered the Raft logs.
+	originWindow                      policy.Cost // The writes that each origin may have in progress here.
+	isCongested                       bool        // This node, as it reports to the voters.
+	isUplinkFull                      bool
+	lastUnqueuedAt, nextLogAt         clock.Instant
+	status                            policy.Congestion // The nodes that this node's proposals load.
+	transitDelay                      time.Duration     // Of those proposals, at many holders.
 }
 
 // RecordLoad tells the engine how long work waits for it and for a CPU. Only the Host can measure that.
@@ -57,14 +57,14 @@ func (e *Engine) buildLoadReport(voter *peer) message.LoadReport {
 }
 
 func (e *Engine) receiveLoadReport(s *voterStream, report message.LoadReport) {
-	s.utilization, s.transitDelay = float64(report.UtilizationPercent)/100, report.TransitDelay
+	s.load.utilization, s.load.transitDelay = float64(report.UtilizationPercent)/100, report.TransitDelay
 }
 
 // getMaxTransitDelay returns the queueing delay that no batching explains.
 func (e *Engine) getMaxTransitDelay() time.Duration { return e.timing.GetRenewalInterval() }
 
-// getSurgeMargin returns the addition to the lead that hides from reads the queues with which the rate finds its limit.
-func (e *Engine) getSurgeMargin() time.Duration {
+// getOverloadLeadMargin returns the addition to the lead that hides from reads the queues with which the rate finds its limit.
+func (e *Engine) getOverloadLeadMargin() time.Duration {
 	if !e.leadership.admission.IsSurging(e.clock.now) || e.isFailoverRecent() {
 		return 0
 	}
@@ -79,7 +79,7 @@ type congestionCounts struct {
 
 func (c *congestionCounts) addNode(s *voterStream) {
 	c.count++
-	c.utilizationSum += s.utilization
+	c.utilizationSum += s.load.utilization
 	if s.isCongested {
 		c.congestedCount++
 	}
@@ -111,8 +111,8 @@ func (e *Engine) summarizeLoad() (load loadSummary) {
 		if s == nil || e.clock.now.Sub(s.lastRequestAt) > e.timing.Period {
 			continue
 		}
-		if (!s.isCongested || s.utilization <= ownLoadUtilization) && s.transitDelay <= e.getMaxTransitDelay()*3/2 {
-			s.lastUnsaturatedAt = e.clock.now
+		if (!s.isCongested || s.load.utilization <= ownLoadUtilization) && s.load.transitDelay <= e.getMaxTransitDelay()*3/2 {
+			s.load.lastUnsaturatedAt = e.clock.now
 		}
 		load.holders.addNode(s)
 		if p.subscribedRangeCount > 0 {
@@ -125,13 +125,13 @@ func (e *Engine) summarizeLoad() (load loadSummary) {
 			}
 		}
 		if s.isGranted && (p.subscribedRangeCount == 0 || p.health < impaired && !p.isCatchingUp) || p == e.self {
-			load.hasOverloadedNode = load.hasOverloadedNode || e.clock.now.Sub(s.lastUnsaturatedAt) > overloadTimeout
-			load.transitDelays = append(load.transitDelays, s.transitDelay)
+			load.hasOverloadedNode = load.hasOverloadedNode || e.clock.now.Sub(s.load.lastUnsaturatedAt) > overloadTimeout
+			load.transitDelays = append(load.transitDelays, s.load.transitDelay)
 		}
 		if s.demand > 0 {
 			load.demands = append(load.demands, s.demand)
 		}
-		if len(s.heldFeeds) > 0 {
+		if len(s.feed.heldReplicas) > 0 {
 			load.backlogCount++
 		}
 	}
@@ -208,8 +208,8 @@ func (e *Engine) updateOwnCongestion(isUplinkFull bool) {
 		e.congestionMonitor.lastUnqueuedAt = e.clock.now
 	}
 	e.congestionMonitor.isCongested = e.clock.now.Sub(e.congestionMonitor.lastUnqueuedAt) > e.timing.GetSilenceTimeout()
-	if e.congestionMonitor.isCongested && !wasCongested && e.clock.now >= e.congestionMonitor.nextCongestionLogAt {
-		e.congestionMonitor.nextCongestionLogAt = e.clock.now.Add(e.timing.Period)
+	if e.congestionMonitor.isCongested && !wasCongested && e.clock.now >= e.congestionMonitor.nextLogAt {
+		e.congestionMonitor.nextLogAt = e.clock.now.Add(e.timing.Period)
 		e.logger.Info("work is queueing", "resource", resource, "engine_delay", e.congestionMonitor.load.Last.QueueDelay, "feed_lag", e.healthMonitor.feedLag, "utilization_percent", e.getUtilizationPercent())
 	}
 }
@@ -217,18 +217,18 @@ func (e *Engine) updateOwnCongestion(isUplinkFull bool) {
 func (e *Engine) updateCongestion() {
 	load := e.summarizeLoad()
 	e.updateOwnCongestion(load.isUplinkFull(e.grants.followerCount))
-	e.congestionMonitor.congestion, e.congestionMonitor.transitDelay = load.getCongestion(), load.getCommonTransitDelay()
+	e.congestionMonitor.status, e.congestionMonitor.transitDelay = load.getCongestion(), load.getCommonTransitDelay()
 	// The elections after a failure congest the voters briefly, and must not slow themselves down.
-	if e.congestionMonitor.congestion != policy.GeneralCongestion {
+	if e.congestionMonitor.status != policy.GeneralCongestion {
 		e.congestionMonitor.lastUncongestedAt = e.clock.now
 	} else if e.clock.now.Sub(e.congestionMonitor.lastUncongestedAt) > e.timing.GetMaxRoundTrip() || e.isOverloadRecent() {
 		e.congestionMonitor.lastOverloadAt = e.clock.now
 	}
 	e.leadership.admission.Update(e.clock.now, policy.Feedback{
-		Congestion: e.congestionMonitor.congestion, TransitCongestion: e.getTransitCongestion(), HasDelayedReads: e.options.HasDelayedReads,
+		Congestion: e.congestionMonitor.status, TransitCongestion: e.getTransitCongestion(), HasDelayedReads: e.options.HasDelayedReads,
 		Utilization: max(load.holders.getMeanUtilization(), load.voters.getMeanUtilization()), AppendedCost: e.congestionMonitor.appendedCost,
-		RangeShare:  float64(e.leadership.leaderCount) / float64(max(e.self.subscribedRangeCount, e.leadership.leaderCount, 1)),
-		CommitDelay: e.leases.maxRoundTrip + 2*e.logWriter.lastLogWriteDuration,
+		RangeShare:  float64(e.leadership.rangeCount) / float64(max(e.self.subscribedRangeCount, e.leadership.rangeCount, 1)),
+		CommitDelay: e.leases.maxRoundTrip + 2*e.logWriter.lastWriteDuration,
 		LeaderCount: load.voters.count, QueueingLeaderCount: load.queueingLeaderCount, Delay: e.grants.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),
 	})
 	e.congestionMonitor.originWindow = e.leadership.admission.GetWindow(load.demands)
@@ -247,7 +247,7 @@ func (e *Engine) updateFlushInterval() {
 	e.congestionMonitor.saturatedShare += (float64(wire.EncodeBool(e.congestionMonitor.load.IsSaturated())) - e.congestionMonitor.saturatedShare) / 16
 	switch {
 	case e.clock.now.Sub(e.congestionMonitor.batchingChangedAt) < e.timing.Period:
-	case e.congestionMonitor.saturatedShare > 0.5 && e.congestionMonitor.batchingLevel < maxBatchingLevel && e.leadership.leaderCount+e.grants.followerCount > 0:
+	case e.congestionMonitor.saturatedShare > 0.5 && e.congestionMonitor.batchingLevel < maxBatchingLevel && e.leadership.rangeCount+e.grants.followerCount > 0:
 		e.congestionMonitor.batchingLevel, e.congestionMonitor.batchingChangedAt = e.congestionMonitor.batchingLevel+1, e.clock.now
 	case e.congestionMonitor.saturatedShare < 0.02 && e.congestionMonitor.batchingLevel > 0:
 		e.congestionMonitor.batchingLevel, e.congestionMonitor.batchingChangedAt = e.congestionMonitor.batchingLevel-1, e.clock.now

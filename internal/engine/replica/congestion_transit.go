@@ -19,14 +19,14 @@ type transitPath struct {
 func (r *replica) sampleTransit(source *peer, arrived *rangelog.Entry) {
 	e, leader := r.engine, r.leaderHint
 	if arrived.VisibleAt == 0 {
-		r.lastUnscheduledAt = e.clock.now
+		r.follower.lastUnscheduledAt = e.clock.now
 		return
 	}
 	if arrived.Term != r.leaderTerm || leader == nil || !e.clock.wall.IsBounded() {
 		return
 	}
 	// A new source first sends the entries that are missing, and those after an unscheduled one wait for its commit.
-	if source != e.self && e.clock.now.Sub(max(r.followedAt, r.lastUnscheduledAt)) < e.timing.GetMaxRoundTrip() {
+	if source != e.self && e.clock.now.Sub(max(r.follower.followedAt, r.follower.lastUnscheduledAt)) < e.timing.GetMaxRoundTrip() {
 		return
 	}
 	index := slices.IndexFunc(leader.transitPaths, func(path *transitPath) bool { return path.source == source })

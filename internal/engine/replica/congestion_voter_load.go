@@ -20,17 +20,17 @@ func (r *replica) loadVoter(stored *storage.RangeLog) {
 	} else {
 		err = fmt.Errorf("voter metadata: %w", metadataError)
 	}
-	term := r.removedAt.Term
+	term := r.voterMetadata.removedAt.Term
 	if err == nil {
 		term = max(term, stored.HardState.Term)
 	}
 	r.observeEpoch(lineage.GetEpoch(term), nil)
-	r.MinLeasePosition = storage.GetLaterPosition(r.MinLeasePosition, r.removedAt)
+	r.state.MinLeasePosition = storage.GetLaterPosition(r.state.MinLeasePosition, r.voterMetadata.removedAt)
 	r.stopObsoleteVoter()
 	if err != nil {
 		e.counters.InvalidLogCount++
 		e.logInvalidInput("a stored Raft log is inconsistent and counts as lost", "range", r.id, "error", err)
-		r.isLogLost = true
+		r.voterMetadata.isLogLost = true
 		r.saveVoterMetadata(nil)
 		return
 	}
@@ -38,19 +38,19 @@ func (r *replica) loadVoter(stored *storage.RangeLog) {
 		return
 	}
 	logState := recovery.Intact
-	r.isLogLost = r.isLogLost || stored.IsRecovering && r.engine.options.IsLogRolledBack
-	if r.isLogLost {
+	r.voterMetadata.isLogLost = r.voterMetadata.isLogLost || stored.IsRecovering && r.engine.options.IsLogRolledBack
+	if r.voterMetadata.isLogLost {
 		logState = recovery.Lost
 	} else if stored.IsRecovering {
 		logState = recovery.Unproven
 	}
 	v := r.createVoter(lineage.GetEpoch(stored.Base.Term), logState)
-	if r.IsLoaded && !r.IsCopyInEpoch() && v.epoch == r.Epoch {
+	if r.state.IsLoaded && !r.state.IsCopyInEpoch() && v.epoch == r.state.Epoch {
 		r.discardState() // Only the store was restored, from before the epoch of the log.
 		r.clampReleasedIndex()
 	}
 	v.log = log
-	if !r.IsLoaded && stored.Base.Position == initialPosition {
+	if !r.state.IsLoaded && stored.Base.Position == initialPosition {
 		r.createInitialState(stored.Base.Voters)
 	}
 }

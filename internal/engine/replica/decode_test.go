@@ -104,7 +104,7 @@ func FuzzReceive(f *testing.F) {
 		}
 		engine.getReplica(0).resetState(initialPosition, rangelog.Metadata{Membership: &rangelog.Membership{Voters: []topology.NodeID{1}}})
 		engine.Advance()
-		engine.getPeer(1).holderStream.Stream = lease.NewStream(0)
+		engine.getPeer(1).holderStream.state = lease.NewStream(0)
 		engine.Receive(1, transport.Channel(channel), payload)
 		engine.Advance()
 		if leasedCount := engine.GetStatus().LeasedRangeCount; host.failure != nil || leasedCount != 0 {

@@ -19,11 +19,11 @@ type election struct {
 	roleTerm      uint64 // The term when updateRole last ran.
 	termStartedAt clock.Instant
 	reports       []leaderlessReport
-	isQueued      bool // It is in the engine's queuedElections.
+	isQueued      bool // It is in the engine's queued.
 	// candidate is the other voter that has requested a vote in this term, at voteRequestedAt.
 	candidate       *peer
 	voteRequestedAt clock.Instant
-	candidacy
+	candidacy       candidacy
 	// deferredAppends come from a leader that this voter has reported, and wait until deferralEndsAt. They would make
 	// the log longer than the report says, and the successor would lose the vote that it counts on.
 	deferredAppends                   []*consensus.Message
@@ -35,35 +35,35 @@ type election struct {
 
 // electionQueue bounds the elections that a node has in progress.
 type electionQueue struct {
-	electionWindow  policy.ElectionWindow
-	queuedElections []*voter
-	startPacing
-	// openElectionCount is that of the last tick. It omits those that have lasted for long, which may lack a majority.
-	openElectionCount int
+	window policy.ElectionWindow
+	queued []*voter
+	pacing startPacing
+	// openCount is that of the last tick. It omits those that have lasted for long, which may lack a majority.
+	openCount         int
 	electorateScratch []policy.Voter
 }
 
 // startQueuedElections runs in a tick, ahead of the ranges.
 func (e *Engine) startQueuedElections() {
-	e.tickBudget.elections = max(e.elections.electionWindow.UpdateSize(e.hasBacklog())-e.elections.openElectionCount, 0)
-	startedCount := min(e.tickBudget.elections, len(e.elections.queuedElections))
-	for _, v := range e.elections.queuedElections[:startedCount] {
-		v.isQueued = false
+	e.tickBudget.elections = max(e.elections.window.UpdateSize(e.hasBacklog())-e.elections.openCount, 0)
+	startedCount := min(e.tickBudget.elections, len(e.elections.queued))
+	for _, v := range e.elections.queued[:startedCount] {
+		v.election.isQueued = false
 		v.replica.scheduleTick()
 	}
-	e.elections.queuedElections, e.elections.openElectionCount = slices.Delete(e.elections.queuedElections, 0, startedCount), 0
+	e.elections.queued, e.elections.openCount = slices.Delete(e.elections.queued, 0, startedCount), 0
 }
 
 // enterElection reports whether the election starts now, and otherwise queues it. It never waits if another voter has
 // started it, or if a write needs its result.
 func (v *voter) enterElection() bool {
 	e := v.replica.engine
-	if len(v.reports)+len(v.proposals) > 0 || e.tickBudget.elections > 0 && !v.isQueued && v.replica.admitStart() {
+	if len(v.election.reports)+len(v.proposals) > 0 || e.tickBudget.elections > 0 && !v.election.isQueued && v.replica.admitStart() {
 		e.tickBudget.elections--
 		return true
 	}
-	if !v.isQueued {
-		v.isQueued, e.elections.queuedElections = true, append(e.elections.queuedElections, v)
+	if !v.election.isQueued {
+		v.election.isQueued, e.elections.queued = true, append(e.elections.queued, v)
 	}
 	return false
 }
@@ -85,25 +85,25 @@ func (v *voter) updateRole() {
 	if status.Leader != 0 {
 		leaderPeer = e.getPeer(status.Leader)
 	}
-	isNewTerm := status.Term != v.roleTerm
+	isNewTerm := status.Term != v.election.roleTerm
 	if !isNewTerm && status.Role == v.role && leaderPeer == v.leaderPeer {
 		return
 	}
 	if isNewTerm {
 		v.awaitCandidate()
-		v.candidate, v.deferredAppends, v.deferralEndsAt, v.termStartedAt = nil, nil, 0, e.clock.now
+		v.election.candidate, v.election.deferredAppends, v.election.deferralEndsAt, v.election.termStartedAt = nil, nil, 0, e.clock.now
 	} else if v.role == consensus.Candidate {
-		v.machine.AbandonCandidacy(e.clock.now) // It has won or lost.
+		v.election.machine.AbandonCandidacy(e.clock.now) // It has won or lost.
 	}
 	if leaderPeer != nil {
-		v.machine.ObserveLeader()
+		v.election.machine.ObserveLeader()
 		if leaderPeer != v.leaderPeer {
-			v.reports = nil // They do not concern this leader.
+			v.election.reports = nil // They do not concern this leader.
 		}
 		r.broadcastRecord(message.Leader{Term: status.Term, Node: leaderPeer.id})
 	}
-	v.roleTerm, v.role, v.leaderPeer = status.Term, status.Role, leaderPeer
-	e.logger.Debug("role changed", "range", r.id, "term", v.roleTerm, "role", v.role, "leader", status.Leader)
+	v.election.roleTerm, v.role, v.leaderPeer = status.Term, status.Role, leaderPeer
+	e.logger.Debug("role changed", "range", r.id, "term", v.election.roleTerm, "role", v.role, "leader", status.Leader)
 	v.stopLeading()
 	if v.role == consensus.Leader {
 		v.startLeading()
@@ -120,14 +120,14 @@ func (v *voter) reachesLeader() bool {
 // joins their reports, which would be too few to replace it.
 func (v *voter) hasWorkingLeader() bool {
 	r, e := v.replica, v.replica.engine
-	if v.leader != nil || len(v.reports) == 0 || !v.reachesLeader() {
+	if v.leader != nil || len(v.election.reports) == 0 || !v.reachesLeader() {
 		return v.reachesLeader()
 	}
 	var lostCount, supporterCount int
 	for _, id := range v.appliedVoters {
 		if report := v.findReport(id); report != nil && !report.reachesLeader {
 			lostCount++
-		} else if id == e.self.id && e.clock.now >= v.deferralEndsAt || id != e.self.id && r.isUsableVoter(e.peers[id]) {
+		} else if id == e.self.id && e.clock.now >= v.election.deferralEndsAt || id != e.self.id && r.isUsableVoter(e.peers[id]) {
 			supporterCount++
 		}
 	}
@@ -137,7 +137,7 @@ func (v *voter) hasWorkingLeader() bool {
 // wouldRejectLeader reports whether the partial partition in which this voter joined the reports against p may persist: the
 // liveness and health of p are unchanged, and some voter does not answer. A transfer to p would cause another election.
 func (v *voter) wouldRejectLeader(p *peer) bool {
-	return p == v.rejectedLeader && p.stableSince <= v.leaderRejectedAt &&
+	return p == v.election.rejectedLeader && p.stableSince <= v.election.leaderRejectedAt &&
 		v.replica.engine.countVoters(v.appliedVoters, func(other *peer) bool { return other == nil || !other.isLive }) > 0
 }
 
@@ -171,15 +171,15 @@ func (v *voter) receiveLeaderlessReport(report leaderlessReport) {
 	}
 	if report.term > v.getTerm() && (v.leader != nil || !v.hasWorkingLeader()) {
 		v.observeTerm(report.term)
-		v.machine.AbandonCandidacy(report.receivedAt)
+		v.election.machine.AbandonCandidacy(report.receivedAt)
 	}
-	if report.term == v.getTerm() && report.from == v.candidate {
-		v.machine.AbandonCandidacy(report.receivedAt) // The candidate has given up.
+	if report.term == v.getTerm() && report.from == v.election.candidate {
+		v.election.machine.AbandonCandidacy(report.receivedAt) // The candidate has given up.
 	}
 	if !slices.Contains(v.appliedVoters, report.from.id) {
 		return
 	}
-	v.reports = append(slices.DeleteFunc(v.reports, func(old leaderlessReport) bool { return old.from == report.from }), report)
+	v.election.reports = append(slices.DeleteFunc(v.election.reports, func(old leaderlessReport) bool { return old.from == report.from }), report)
 	if v.advanceElection() {
 		v.replica.scheduleTick()
 	}
@@ -191,44 +191,44 @@ func (v *voter) awaitCandidate() {
 	if e.isOverloadRecent() && len(v.proposals) == 0 { // The votes queue, and a second candidate would void them.
 		roundTrip = max(roundTrip, e.timing.GetMaxCandidacy())
 	}
-	v.machine.ObserveCandidacy(e.clock.now, roundTrip, e.options.Random.Float64(), e.timing)
+	v.election.machine.ObserveCandidacy(e.clock.now, roundTrip, e.options.Random.Float64(), e.timing)
 }
 
 func (v *voter) runElectionTick() (isActive bool) {
 	e := v.replica.engine
-	if len(v.reports) == 0 && v.isAwaitingAddition() {
+	if len(v.election.reports) == 0 && v.isAwaitingAddition() {
 		return false // No leader sends it anything.
 	}
 	isActive = v.advanceElection()
-	if v.machine.GetState() != policy.Following && v.machine.GetAge(e.clock.now) < 2*e.timing.Period {
-		e.elections.openElectionCount++
+	if v.election.machine.GetState() != policy.Following && v.election.machine.GetAge(e.clock.now) < 2*e.timing.Period {
+		e.elections.openCount++
 	}
 	return isActive
 }
 
 func (v *voter) advanceElection() (isActive bool) {
 	e := v.replica.engine
-	v.reports = slices.DeleteFunc(v.reports, func(report leaderlessReport) bool {
+	v.election.reports = slices.DeleteFunc(v.election.reports, func(report leaderlessReport) bool {
 		return report.term < v.getTerm() || e.clock.now.Sub(report.receivedAt) > 2*v.getReportInterval()
 	})
 	if v.hasWorkingLeader() && e.options.PolicyOverride.ApplyToChoice(true) {
-		v.machine.ObserveLeader()
-		return len(v.reports)+len(v.deferredAppends) > 0
+		v.election.machine.ObserveLeader()
+		return len(v.election.reports)+len(v.election.deferredAppends) > 0
 	}
 	if v.leader == nil && v.reachesLeader() {
-		v.rejectedLeader, v.leaderRejectedAt = v.leaderPeer, e.clock.now
+		v.election.rejectedLeader, v.election.leaderRejectedAt = v.leaderPeer, e.clock.now
 	}
-	if v.machine.GetState() == policy.Following && !v.enterElection() {
-		return len(v.deferredAppends) > 0
+	if v.election.machine.GetState() == policy.Following && !v.enterElection() {
+		return len(v.election.deferredAppends) > 0
 	}
 	if v.abandonCandidacyIfLost(); v.hasCandidateFailed() {
-		v.machine.AbandonCandidacy(e.clock.now)
+		v.election.machine.AbandonCandidacy(e.clock.now)
 	}
-	shouldCampaign := v.machine.Advance(e.clock.now, v.buildElectorate(), e.timing)
-	if v.machine.GetState() != policy.Voting && e.options.PolicyOverride.ApplyToChoice(shouldCampaign) {
+	shouldCampaign := v.election.machine.Advance(e.clock.now, v.buildElectorate(), e.timing)
+	if v.election.machine.GetState() != policy.Voting && e.options.PolicyOverride.ApplyToChoice(shouldCampaign) {
 		v.campaign(false) // A report ahead of the vote requests would make a deferring voter campaign too.
 	}
-	if v.machine.TakeReport(e.clock.now, v.getReportInterval()) {
+	if v.election.machine.TakeReport(e.clock.now, v.getReportInterval()) {
 		v.sendReports()
 	}
 	return true
@@ -239,7 +239,7 @@ func (v *voter) advanceElection() (isActive bool) {
 func (v *voter) getReportInterval() time.Duration {
 	e := v.replica.engine
 	if v.leaderPeer == nil && e.isOverloadRecent() {
-		return min(max(e.timing.GetMaxCandidacy(), v.machine.GetAge(e.clock.now)/2), 2*e.timing.Period)
+		return min(max(e.timing.GetMaxCandidacy(), v.election.machine.GetAge(e.clock.now)/2), 2*e.timing.Period)
 	}
 	return e.timing.GetSilenceTimeout()
 }
@@ -259,8 +259,8 @@ func (v *voter) sendReports() {
 }
 
 func (v *voter) findReport(id topology.NodeID) *leaderlessReport {
-	for index := range v.reports {
-		if report := &v.reports[index]; report.from.id == id && report.term == v.getTerm() {
+	for index := range v.election.reports {
+		if report := &v.election.reports[index]; report.from.id == id && report.term == v.getTerm() {
 			return report
 		}
 	}

@@ -13,24 +13,24 @@ import (
 
 // candidacy is this voter's last one.
 type candidacy struct {
-	candidacyStartedAt clock.Instant
-	candidacyReports   []leaderlessReport // Those on which it campaigned.
-	rejecters          []*peer
-	// isCandidacyAbandoned makes it discard votes, since another voter is to win.
-	isCandidacyAbandoned bool
+	startedAt clock.Instant
+	reports   []leaderlessReport // Those on which it campaigned.
+	rejecters []*peer
+	// isAbandoned makes it discard votes, since another voter is to win.
+	isAbandoned bool
 }
 
 func (v *voter) hasCurrentCopy() bool {
 	r := v.replica
-	return r.IsLoaded && r.install == nil && r.Log.GetLastIndex() >= v.log.Base.Index
+	return r.state.IsLoaded && r.follower.install == nil && r.state.Log.GetLastIndex() >= v.log.Base.Index
 }
 
 // getHealth returns this node's fitness to lead the range.
 func (v *voter) getHealth() health {
 	if !v.hasCurrentCopy() {
-		return max(v.replica.engine.healthMonitor.health, impaired)
+		return max(v.replica.engine.healthMonitor.level, impaired)
 	}
-	return v.replica.engine.healthMonitor.health
+	return v.replica.engine.healthMonitor.level
 }
 
 func (v *voter) getCandidateHealth() health {
@@ -50,22 +50,22 @@ func (v *voter) hasUsableMajority() bool {
 
 // isElectable reports whether this voter could win an election soon, if its log is long enough.
 func (v *voter) isElectable() bool {
-	return v.replica.engine.healthMonitor.health != stalled && v.hasUsableMajority()
+	return v.replica.engine.healthMonitor.level != stalled && v.hasUsableMajority()
 }
 
 // hasCandidateFailed reports whether waiting for the result of the current election is useless.
 func (v *voter) hasCandidateFailed() bool {
-	r, e, p := v.replica, v.replica.engine, v.candidate
+	r, e, p := v.replica, v.replica.engine, v.election.candidate
 	if r.leaderTerm == v.getTerm() {
 		p = r.leaderHint // It has won, and only other voters have told this one.
 	}
 	if p == nil {
 		return false
 	}
-	if len(v.reports) >= rangelog.GetMajority(len(v.appliedVoters)) {
+	if len(v.election.reports) >= rangelog.GetMajority(len(v.appliedVoters)) {
 		return true // A majority has stopped waiting for the candidate.
 	}
-	isHealthCurrent := e.clock.now.Sub(v.voteRequestedAt) > 3*e.timing.GetRenewalInterval()
+	isHealthCurrent := e.clock.now.Sub(v.election.voteRequestedAt) > 3*e.timing.GetRenewalInterval()
 	return !p.isLive && v.hasUsableMajority() || isHealthCurrent && !p.health.canWinElection() && e.healthMonitor.isolatedSince == 0
 }
 
@@ -75,7 +75,7 @@ func (v *voter) buildElectorate() policy.Electorate {
 	e.elections.electorateScratch = e.elections.electorateScratch[:0]
 	for _, id := range v.appliedVoters {
 		p := e.getPeer(id)
-		known := policy.Voter{RoundTrip: p.roundTrip.GetEstimate() + min(p.queueDelay, e.timing.GetSilenceTimeout()), IsOldLeader: p == v.leaderPeer, HasRejected: slices.Contains(v.rejecters, p)}
+		known := policy.Voter{RoundTrip: p.roundTrip.GetEstimate() + min(p.queueDelay, e.timing.GetSilenceTimeout()), IsOldLeader: p == v.leaderPeer, HasRejected: slices.Contains(v.election.candidacy.rejecters, p)}
 		reported := p.health.penalize(p.isCatchingUp || e.isDelayed(p))
 		if report := v.findReport(id); p == e.self {
 			known.HasReported, known.Last, reported = true, v.log.GetLast(), v.getCandidateHealth()
@@ -109,11 +109,11 @@ func (v *voter) campaign(hasLongerLog bool) {
 	if hasLongerLog {
 		skippedCount += len(v.appliedVoters)
 	}
-	v.candidacyReports = slices.Clone(v.reports)
+	v.election.candidacy.reports = slices.Clone(v.election.reports)
 	v.raft.StartCampaign(v.replica.terms.AllocateTerm(term, skippedCount, uint64(e.processID))) // Raft declines silently, and the next review tries again.
 	v.processReady()
 	if v.getTerm() != term {
-		v.candidacyStartedAt, v.rejecters, v.isCandidacyAbandoned = e.clock.now, nil, false
+		v.election.candidacy.startedAt, v.election.candidacy.rejecters, v.election.candidacy.isAbandoned = e.clock.now, nil, false
 		e.counters.ElectionCount++
 	}
 }
@@ -126,10 +126,10 @@ func (v *voter) isDisruptive(p *peer, last storage.Position) bool {
 	if !p.isLive {
 		return p.subscribedRangeCount > 0 && (v.hasWorkingLeader() || v.hasUsableMajority())
 	}
-	if p.returnedAt <= v.termStartedAt || e.clock.now.Sub(v.termStartedAt) > e.timing.GetMaxCandidacy() || v.log.GetLast().IsBefore(last) {
+	if p.returnedAt <= v.election.termStartedAt || e.clock.now.Sub(v.election.termStartedAt) > e.timing.GetMaxCandidacy() || v.log.GetLast().IsBefore(last) {
 		return false
 	}
-	hasCandidate := v.machine.GetState() == policy.Voting && v.candidate != p && !v.hasCandidateFailed()
+	hasCandidate := v.election.machine.GetState() == policy.Voting && v.election.candidate != p && !v.hasCandidateFailed()
 	isOtherVoter := func(other *peer) bool { return other != p && r.isUsableVoter(other) }
 	return (hasCandidate || v.hasWorkingLeader() && v.leaderPeer != p) &&
 		e.countVoters(v.appliedVoters, isOtherVoter) >= rangelog.GetMajority(len(v.appliedVoters))
@@ -144,23 +144,23 @@ func (v *voter) receiveVoteRequest(m *consensus.Message) {
 	v.stepRaft(m)
 	v.processReady()
 	if m.Term == v.getTerm() && v.role == consensus.Follower {
-		if v.candidate == nil && v.leaderPeer == nil && v.machine.GetState() != policy.Voting { // It had learned of the term from a report.
+		if v.election.candidate == nil && v.leaderPeer == nil && v.election.machine.GetState() != policy.Voting { // It had learned of the term from a report.
 			v.awaitCandidate()
 		}
-		v.candidate, v.voteRequestedAt = from, e.clock.now
+		v.election.candidate, v.election.voteRequestedAt = from, e.clock.now
 	}
 }
 
 func (v *voter) receiveRejection(from *peer) {
-	if v.role == consensus.Candidate && !slices.Contains(v.rejecters, from) {
-		v.rejecters = append(v.rejecters, from)
+	if v.role == consensus.Candidate && !slices.Contains(v.election.candidacy.rejecters, from) {
+		v.election.candidacy.rejecters = append(v.election.candidacy.rejecters, from)
 		v.abandonCandidacyIfLost()
 	}
 }
 
 // abandonCandidacyIfLost asks a voter with a longer log to campaign, which saves a round of reports.
 func (v *voter) abandonCandidacyIfLost() {
-	if v.role != consensus.Candidate || len(v.rejecters) == 0 {
+	if v.role != consensus.Candidate || len(v.election.candidacy.rejecters) == 0 {
 		return
 	}
 	e, electorate := v.replica.engine, v.buildElectorate()
@@ -170,12 +170,12 @@ func (v *voter) abandonCandidacyIfLost() {
 		}
 	}
 	switch successorIndex := electorate.FindLongerLog(); {
-	case !electorate.IsCandidacyLost(e.clock.now.Sub(v.candidacyStartedAt), e.timing):
+	case !electorate.IsCandidacyLost(e.clock.now.Sub(v.election.candidacy.startedAt), e.timing):
 		return
 	case successorIndex < 0:
-		v.machine.AbandonCandidacy(e.clock.now) // Its next report ends the wait of the other voters.
-	case !v.isCandidacyAbandoned:
+		v.election.machine.AbandonCandidacy(e.clock.now) // Its next report ends the wait of the other voters.
+	case !v.election.candidacy.isAbandoned:
 		v.sendDirectMessage(e.getPeer(v.appliedVoters[successorIndex]), &consensus.Message{Type: consensus.TimeoutNow})
 	}
-	v.isCandidacyAbandoned = true
+	v.election.candidacy.isAbandoned = true
 }

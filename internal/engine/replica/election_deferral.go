@@ -9,19 +9,19 @@ const maxDeferredAppends = 64
 // the time, because the reports may never become a majority, and the leader may need this voter.
 func (v *voter) startDeferral() {
 	e := v.replica.engine
-	if v.deferralEndsAt == 0 || e.clock.now.Sub(v.deferralEndsAt) > e.timing.Period {
-		v.deferralStartedAt = e.clock.now
+	if v.election.deferralEndsAt == 0 || e.clock.now.Sub(v.election.deferralEndsAt) > e.timing.Period {
+		v.election.deferralStartedAt = e.clock.now
 	}
-	v.deferralEndsAt = min(e.clock.now.Add(e.leases.maxRoundTrip+e.timing.GetSilenceTimeout()/2), v.deferralStartedAt.Add(e.timing.Period/2))
+	v.election.deferralEndsAt = min(e.clock.now.Add(e.leases.maxRoundTrip+e.timing.GetSilenceTimeout()/2), v.election.deferralStartedAt.Add(e.timing.Period/2))
 }
 
 // deferAppend reports whether the message must wait, and keeps it if so.
 func (v *voter) deferAppend(m *consensus.Message) bool {
-	if m.Term != v.getTerm() || len(v.deferredAppends) == 0 && v.replica.engine.clock.now >= v.deferralEndsAt {
+	if m.Term != v.getTerm() || len(v.election.deferredAppends) == 0 && v.replica.engine.clock.now >= v.election.deferralEndsAt {
 		return false
 	}
-	if len(v.deferredAppends) < maxDeferredAppends {
-		v.deferredAppends = append(v.deferredAppends, new(*m))
+	if len(v.election.deferredAppends) < maxDeferredAppends {
+		v.election.deferredAppends = append(v.election.deferredAppends, new(*m))
 	}
 	v.replica.scheduleTick()
 	return true
@@ -29,8 +29,8 @@ func (v *voter) deferAppend(m *consensus.Message) bool {
 
 // resumeAppends processes the deferred appends if no election has followed the report. One of them can stop Raft.
 func (v *voter) resumeAppends() (isVoting bool) {
-	if deferred := v.deferredAppends; v.replica.engine.clock.now >= v.deferralEndsAt {
-		v.deferredAppends = nil
+	if deferred := v.election.deferredAppends; v.replica.engine.clock.now >= v.election.deferralEndsAt {
+		v.election.deferredAppends = nil
 		for _, m := range deferred {
 			if v.raft != nil {
 				v.receiveRaftMessage(m)

@@ -315,7 +315,7 @@ func (e *Engine) Advance() time.Duration {
 		e.wakeTimedReplicas()
 	}
 	e.publishChanges()
-	if e.origin.hasWindowRoom {
+	if e.origin.hasFreedWindowCapacity {
 		e.advanceWindows()
 	}
 	isFlushDue := e.clock.now >= max(e.flushDueAt, e.nextFlushAt)
@@ -325,10 +325,10 @@ func (e *Engine) Advance() time.Duration {
 		e.flushRequests(true)
 		e.readClock() // The delay counts from now.
 	}
-	if e.origin.hasWindowRoom {
+	if e.origin.hasFreedWindowCapacity {
 		return 0
 	}
-	return max(min(e.nextTickAt, e.nextWakeAt, e.getProposalDeadline(), max(e.flushDueAt, e.nextFlushAt)).Sub(e.clock.now), 0)
+	return max(min(e.nextTickAt, e.nextWakeAt, e.getProposalFlushTime(), max(e.flushDueAt, e.nextFlushAt)).Sub(e.clock.now), 0)
 }
 
 // flush steps the voters and sends everything that has accumulated. Flushes are at least flushInterval apart,
@@ -347,14 +347,14 @@ func (e *Engine) flush() {
 	e.publishChanges()
 	e.postponeOverdueEntries()
 	e.startLogWrite()
-	e.flushDueAt = e.postponement.nextPostponeAt
+	e.flushDueAt = e.postponement.nextDueAt
 	if len(e.dirtyVoters) > 0 || e.leadership.admission.HasWaitingWrite() {
 		e.requestFlush()
 	}
 	if len(e.scheduler.batchedVoters) > 0 {
 		e.flushDueAt = min(e.flushDueAt, e.scheduler.nextBatchAt)
 	}
-	e.leases.isAcknowledgementDue = e.takeDeadline(&e.leases.acknowledgementDeadline, e.clock.now == e.lastTickAt)
+	e.leases.acknowledger.isDue = e.takeFlushTime(&e.leases.acknowledger.flushDueAt, e.clock.now == e.lastTickAt)
 	for _, p := range e.peerList {
 		e.flushPeer(p)
 	}
@@ -369,7 +369,7 @@ func (e *Engine) runTick() {
 	e.flushDueAt, e.nextFlushAt = e.clock.now, e.clock.now
 	if stall > e.timing.GetSilenceTimeout() {
 		e.healthMonitor.lastBehindAt, e.healthMonitor.lastOutageAt = e.clock.now, e.clock.now
-		e.maintenance.lastPauseAt, e.maintenance.lastPauseDuration = e.clock.now, stall
+		e.maintenance.expiry.lastPauseAt, e.maintenance.expiry.lastPauseDuration = e.clock.now, stall
 	}
 	if stall > 0 {
 		e.recordStall(stall)
@@ -389,7 +389,7 @@ func (e *Engine) runTick() {
 	e.sweepReplicas()
 	e.expireOperations()
 	e.logSlowReadsIfDue()
-	e.postponement.nearlyOverdue, e.postponement.nextPostponeAt = e.postponement.nearlyOverdue[:0], clock.Never
+	e.postponement.nearlyOverdue, e.postponement.nextDueAt = e.postponement.nearlyOverdue[:0], clock.Never
 
 	replicas := e.activeReplicas
 	e.activeReplicas = make([]*replica, 0, len(replicas))

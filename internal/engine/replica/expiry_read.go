@@ -18,7 +18,7 @@ func (e *Engine) readExpiryTime() clock.Interval {
 }
 
 // getReadTime is safe for concurrent use. Without a quorum estimate, as just after a sole voter's move, the node's own clock
-// selects the deadlines that the log decides. The node would otherwise return expired keys until their deletion.
+// selects the expiration times that the log decides. The node would otherwise return expired keys until their deletion.
 func (e *Engine) getReadTime(v *lease.View, now clock.Interval) lease.ReadTime {
 	if now == clock.Unbounded {
 		return v.GetReadTime(now).RaiseHorizon(e.options.Clock.Read().GetOwnTime().Earliest)
@@ -31,23 +31,23 @@ func (p *VisibilityPolicy) dependsOnWallTime(key []byte) bool {
 	return p.Mode != ScheduleNone && (p.IsUnscheduledKey == nil || !p.IsUnscheduledKey(key))
 }
 
-// finishRecords prepares the records of a read as of visibleIndex (rule R10). It stops at a record whose deadline
+// finishRecords prepares the records of a read as of visibleIndex (rule R10). It stops at a record whose expiration time
 // the read cannot decide, and returns it. It is safe for concurrent use.
-func (e *Engine) finishRecords(v *lease.View, visibleIndex uint64, startedAt lease.ReadTime, keys [][]byte, records []storage.Record) (undecided *storage.Record, _ lease.DeadlineState) {
+func (e *Engine) finishRecords(v *lease.View, visibleIndex uint64, startedAt lease.ReadTime, keys [][]byte, records []storage.Record) (undecided *storage.Record, _ lease.ExpirationState) {
 	for index, key := range keys {
 		record := &records[index]
 		if !record.Exists {
 			record.Version = visibleIndex // WATCH compares it with the leader's tombstone.
 		} else if record.ExpiresAt != 0 {
-			state := v.EvaluateDeadline(record, visibleIndex, startedAt, e.readExpiryTime)
-			if state == lease.AfterDeadline && e.visibility.Load().dependsOnWallTime(key) {
+			state := v.EvaluateExpiration(record, visibleIndex, startedAt, e.readExpiryTime)
+			if state == lease.AfterExpiration && e.visibility.Load().dependsOnWallTime(key) {
 				*record = storage.Record{Version: visibleIndex, ExpiresAt: record.ExpiresAt}
-			} else if state != lease.BeforeDeadline {
+			} else if state != lease.BeforeExpiration {
 				return record, state
 			}
 		}
 	}
-	return nil, lease.BeforeDeadline
+	return nil, lease.BeforeExpiration
 }
 
 // expiryWait is what a read of a key that may have expired waits for. The zero value is an entry of its own.
@@ -62,19 +62,19 @@ func (op *operation) evaluateRead(v *lease.View, records []storage.Record) ([]by
 	e, request := op.replica.engine, op.request
 	undecided, state := e.finishRecords(v, v.VisibleIndex, op.startedAt, request.Keys, records)
 	switch now := e.readExpiryTime(); {
-	case state == lease.UnsealedDeadline:
+	case state == lease.UnsealedExpiration:
 		return nil, &expiryWait{seal: v.FindPendingSeal(undecided)}
-	case state == lease.NearDeadline:
+	case state == lease.NearExpiration:
 		return nil, &expiryWait{delay: max(time.Duration(undecided.ExpiresAt)*time.Millisecond-time.Duration(now.Earliest), time.Microsecond)}
 	case undecided != nil || request.WatchesExpiredKey(records):
 		return nil, &expiryWait{}
 	default:
-		now.Earliest = 0 // The deadlines are decided as of the start of the read.
+		now.Earliest = 0 // The expiration times are decided as of the start of the read.
 		return request.Evaluate(records, now).Reply, nil
 	}
 }
 
-// delayedRead starts again when a sealed deadline has certainly passed, or the clock has reached its bound.
+// delayedRead starts again when a sealed expiration time has certainly passed, or the clock has reached its bound.
 type delayedRead struct {
 	op       *operation
 	repeatAt clock.Instant
@@ -97,15 +97,15 @@ func (op *operation) awaitExpiry(wait expiryWait) {
 func (op *operation) delayRead(repeatAt clock.Instant) {
 	e := op.replica.engine
 	e.origin.timeouts.addOperation(op)
-	e.maintenance.delayedReads, e.nextWakeAt = append(e.maintenance.delayedReads, delayedRead{op, repeatAt}), min(e.nextWakeAt, repeatAt)
+	e.maintenance.expiry.delayedReads, e.nextWakeAt = append(e.maintenance.expiry.delayedReads, delayedRead{op, repeatAt}), min(e.nextWakeAt, repeatAt)
 }
 
 func (e *Engine) repeatDelayedReads() {
-	reads := e.maintenance.delayedReads
-	e.maintenance.delayedReads = nil
+	reads := e.maintenance.expiry.delayedReads
+	e.maintenance.expiry.delayedReads = nil
 	for _, read := range reads {
 		if read.repeatAt > e.clock.now {
-			e.maintenance.delayedReads, e.nextWakeAt = append(e.maintenance.delayedReads, read), min(e.nextWakeAt, read.repeatAt)
+			e.maintenance.expiry.delayedReads, e.nextWakeAt = append(e.maintenance.expiry.delayedReads, read), min(e.nextWakeAt, read.repeatAt)
 		} else if read.op.done != nil {
 			e.origin.timeouts.removeOperation(read.op)
 			read.op.route()
@@ -148,15 +148,15 @@ func (b StoreBarrier) IsExpiryDecided(passed rangelog.Seal) (bool, error) {
 	return possibleCount <= certainCount, errors.Join(possibleErr, certainErr)
 }
 
-// FollowsDeadlines reports whether the barrier includes every write that preceded a deadline that passed covers. A blind
-// write can replace a sealed record before its deadline, so that the key never expires.
-func (b StoreBarrier) FollowsDeadlines(passed rangelog.Seal) bool {
+// FollowsExpirations reports whether the barrier includes every write that preceded an expiration time that passed covers. A blind
+// write can replace a sealed record before its expiration time, so that the key never expires.
+func (b StoreBarrier) FollowsExpirations(passed rangelog.Seal) bool {
 	return passed.Until <= b.createdAfter
 }
 
-// MayMissOverwrite reports whether a stored record has a deadline up to that of passed which may follow the barrier.
+// MayMissOverwrite reports whether a stored record has an expiration time up to that of passed which may follow the barrier.
 func (b StoreBarrier) MayMissOverwrite(passed rangelog.Seal) (isFound bool, err error) {
-	if !b.FollowsDeadlines(passed) {
+	if !b.FollowsExpirations(passed) {
 		err = b.replica.engine.options.Store.VisitExpiringKeys(b.replica.id, b.createdAfter, passed.Until, func(*storage.Write) bool {
 			isFound = true
 			return false
@@ -165,9 +165,9 @@ func (b StoreBarrier) MayMissOverwrite(passed rangelog.Seal) (isFound bool, err 
 	return isFound, err
 }
 
-// HasUnsealedDeadline reports whether a later entry may still renew a deadline up to until, in Unix milliseconds (rule R10).
+// HasUnsealedExpiration reports whether a later entry may still renew an expiration time up to until, in Unix milliseconds (rule R10).
 // The barrier must be stored. A concurrent write can cause a false positive.
-func (b StoreBarrier) HasUnsealedDeadline(until int64) (isFound bool, err error) {
+func (b StoreBarrier) HasUnsealedExpiration(until int64) (isFound bool, err error) {
 	var seal rangelog.Seal
 	if len(b.seals) > 0 {
 		seal = b.seals[len(b.seals)-1]

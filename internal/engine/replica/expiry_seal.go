@@ -25,61 +25,61 @@ const (
 type expiryState struct {
 	lastPauseAt          clock.Instant // The end of the last pause in which the origins may have taken this node as failed.
 	lastPauseDuration    time.Duration
-	nextExpiryScanAt     clock.Instant
-	isScanningExpiry     bool
-	expiryCursor         int // The index in replicaList at which deletions continue.
+	nextScanAt           clock.Instant
+	isScanning           bool
+	scanCursor           int // The index in replicaList at which deletions continue.
 	pendingDeletionCount int
-	unsealedReplicas     []*replica // Those with unsealedDeadlines.
+	unsealedReplicas     []*replica // Those with unsealedExpirations.
 	delayedReads         []delayedRead
 }
 
-// rangeExpiry is a leader's progress through the deadlines of one range. Times are in Unix milliseconds.
+// rangeExpiry is a leader's progress through the expiration times of one range. Times are in Unix milliseconds.
 type rangeExpiry struct {
-	unsealedDeadlines []int64 // Sorted.
-	// unsampledUntil ends the last interval whose deadlines the sample does not represent.
+	unsealedExpirations []int64 // Sorted.
+	// unsampledUntil ends the last interval whose expiration times the sample does not represent.
 	unsampledUntil int64
 	scanProgress   expiryscan.Progress
 }
 
 // runExpiry proposes the seals and deletions that are due.
 func (e *Engine) runExpiry() {
-	if len(e.maintenance.unsealedReplicas) > 0 && e.clock.expiryTime.IsBounded() {
+	if len(e.maintenance.expiry.unsealedReplicas) > 0 && e.clock.expiryTime.IsBounded() {
 		e.proposeSeals()
 	}
-	if e.clock.now < e.maintenance.nextExpiryScanAt || e.maintenance.isScanningExpiry || e.clock.expiryTime == clock.Unbounded {
+	if e.clock.now < e.maintenance.expiry.nextScanAt || e.maintenance.expiry.isScanning || e.clock.expiryTime == clock.Unbounded {
 		return
 	}
 	earliest, replicas := time.Duration(e.clock.expiryTime.Earliest), e.replicaList
 	scan := &expiryscan.Scan{
-		Store: e.options.Store, StartedAt: e.clock.now, ExpiredUntil: earliest.Milliseconds(), MaxDeletionBytes: maxConcurrentLoadSize, Cursor: e.maintenance.expiryCursor,
+		Store: e.options.Store, StartedAt: e.clock.now, ExpiredUntil: earliest.Milliseconds(), MaxDeletionBytes: maxConcurrentLoadSize, Cursor: e.maintenance.expiry.scanCursor,
 	}
-	if e.maintenance.pendingDeletionCount < maxPendingDeletionCount {
+	if e.maintenance.expiry.pendingDeletionCount < maxPendingDeletionCount {
 		scan.MaxKeyCount = scanKeyCount
 	}
 	if e.visibility.Load().Mode != ScheduleNone && e.clock.expiryTime.IsBounded() {
-		// The store indexes deadlines by whole seconds.
+		// The store indexes expiration times by whole seconds.
 		scan.SampledUntil = (earliest + rangelog.SealLimit + 2*expiryScanInterval + time.Second).Truncate(time.Second).Milliseconds() - 1
 	}
-	e.maintenance.isScanningExpiry, e.maintenance.nextExpiryScanAt = true, e.clock.now.Add(expiryScanInterval)
+	e.maintenance.expiry.isScanning, e.maintenance.expiry.nextScanAt = true, e.clock.now.Add(expiryScanInterval)
 	var results []expiryscan.Result
 	e.run(ReadQueue, func() (err error) {
 		results, err = scan.ScanRanges(len(replicas), func(index int) expiryscan.Range {
 			r := replicas[index]
-			return expiryscan.Range{ID: r.id, IsLeader: r.isLeader.Load(), Progress: &r.scanProgress}
+			return expiryscan.Range{ID: r.id, IsLeader: r.isLeader.Load(), Progress: &r.expiry.scanProgress}
 		})
 		return err
 	}, func() { e.finishExpiryScan(scan, results) })
 }
 
 func (e *Engine) finishExpiryScan(scan *expiryscan.Scan, results []expiryscan.Result) {
-	e.maintenance.isScanningExpiry, e.maintenance.expiryCursor = false, scan.Cursor
+	e.maintenance.expiry.isScanning, e.maintenance.expiry.scanCursor = false, scan.Cursor
 	if scan.KeyCount >= scanKeyCount {
-		e.maintenance.nextExpiryScanAt = scan.StartedAt.Add(time.Duration(scan.KeyCount) * deletionPace)
+		e.maintenance.expiry.nextScanAt = scan.StartedAt.Add(time.Duration(scan.KeyCount) * deletionPace)
 	}
 	for _, result := range results {
 		r := e.getReplica(result.RangeID)
-		r.unsampledUntil = cmp.Or(result.UnsampledUntil, r.unsampledUntil)
-		r.queueDeadlines(result.Deadlines)
+		r.expiry.unsampledUntil = cmp.Or(result.UnsampledUntil, r.expiry.unsampledUntil)
+		r.queueExpirations(result.Expirations)
 		if v := r.voter; v != nil && v.leader != nil && v.limitExpiryTime(scan.ExpiredUntil) == scan.ExpiredUntil {
 			r.submitDeletions(result.Deletions)
 		}
@@ -90,35 +90,35 @@ func (e *Engine) finishExpiryScan(scan *expiryscan.Scan, results []expiryscan.Re
 func (r *replica) submitDeletions(deletions []*command.Request) {
 	e, remainingCount := r.engine, len(deletions)
 	for _, deletion := range deletions {
-		r.scanProgress.IsDeleting.Store(true)
-		e.maintenance.pendingDeletionCount += len(deletion.Keys)
+		r.expiry.scanProgress.IsDeleting.Store(true)
+		e.maintenance.expiry.pendingDeletionCount += len(deletion.Keys)
 		e.startOperation(deletion, message.FromRemoteSite, clientTimeout, func([]byte, message.Outcome) {
-			e.maintenance.pendingDeletionCount, remainingCount = e.maintenance.pendingDeletionCount-len(deletion.Keys), remainingCount-1
-			r.scanProgress.IsDeleting.Store(remainingCount > 0)
+			e.maintenance.expiry.pendingDeletionCount, remainingCount = e.maintenance.expiry.pendingDeletionCount-len(deletion.Keys), remainingCount-1
+			r.expiry.scanProgress.IsDeleting.Store(remainingCount > 0)
 		})
 	}
 }
 
-// queueDeadlines makes the leader seal each of deadlines shortly before it.
-func (r *replica) queueDeadlines(deadlines []int64) {
-	if len(r.unsealedDeadlines) == 0 && len(deadlines) > 0 {
-		r.engine.maintenance.unsealedReplicas = append(r.engine.maintenance.unsealedReplicas, r)
+// queueExpirations makes the leader seal each of expirations shortly before it.
+func (r *replica) queueExpirations(expirations []int64) {
+	if len(r.expiry.unsealedExpirations) == 0 && len(expirations) > 0 {
+		r.engine.maintenance.expiry.unsealedReplicas = append(r.engine.maintenance.expiry.unsealedReplicas, r)
 	}
-	r.unsealedDeadlines = append(r.unsealedDeadlines, deadlines...)
-	slices.Sort(r.unsealedDeadlines)
-	r.unsealedDeadlines = slices.Compact(r.unsealedDeadlines)
+	r.expiry.unsealedExpirations = append(r.expiry.unsealedExpirations, expirations...)
+	slices.Sort(r.expiry.unsealedExpirations)
+	r.expiry.unsealedExpirations = slices.Compact(r.expiry.unsealedExpirations)
 }
 
-// getSealLimit returns the latest deadline that a seal may cover now, in Unix milliseconds.
+// getSealLimit returns the latest expiration time that a seal may cover now, in Unix milliseconds.
 func (e *Engine) getSealLimit() int64 {
 	return (time.Duration(e.clock.expiryTime.Earliest) + rangelog.SealLimit).Milliseconds()
 }
 
-// proposeSeals seals each deadline as late as the holders can still learn of that in time, because a write of a sealed
-// key waits for its deadline. When many ranges share a deadline it starts earlier, and spreads them over several ticks.
+// proposeSeals seals each expiration time as late as the holders can still learn of that in time, because a write of a sealed
+// key waits for its expiration time. When many ranges share an expiration time it starts earlier, and spreads them over several ticks.
 func (e *Engine) proposeSeals() {
 	budget := e.tickBudget.seals
-	advance := e.scheduler.lead + e.scheduler.grid + e.timing.GetRenewalInterval()*time.Duration(2+len(e.maintenance.unsealedReplicas)/budget)
+	advance := e.scheduler.lead + e.scheduler.grid + e.timing.GetRenewalInterval()*time.Duration(2+len(e.maintenance.expiry.unsealedReplicas)/budget)
 	getSealTime := func(advance time.Duration) int64 {
 		return min((time.Duration(e.clock.expiryTime.Latest) + advance).Milliseconds(), e.getSealLimit())
 	}
@@ -126,36 +126,36 @@ func (e *Engine) proposeSeals() {
 	// Sealing half a lead beyond what is due bounds the rate of seals in a range whose keys expire continuously.
 	dueUntil, maxUntil := getSealTime(advance), getSealTime(advance+e.scheduler.lead/2)
 	var continued []*replica
-	e.maintenance.unsealedReplicas = slices.DeleteFunc(e.maintenance.unsealedReplicas, func(r *replica) bool {
-		if budget == 0 || r.unsealedDeadlines[0] > dueUntil {
+	e.maintenance.expiry.unsealedReplicas = slices.DeleteFunc(e.maintenance.expiry.unsealedReplicas, func(r *replica) bool {
+		if budget == 0 || r.expiry.unsealedExpirations[0] > dueUntil {
 			return false
 		}
 		budget--
-		if r.proposeSeal(maxUntil); len(r.unsealedDeadlines) > 0 {
+		if r.proposeSeal(maxUntil); len(r.expiry.unsealedExpirations) > 0 {
 			continued = append(continued, r)
 		}
 		return true
 	})
-	e.maintenance.unsealedReplicas = append(e.maintenance.unsealedReplicas, continued...)
+	e.maintenance.expiry.unsealedReplicas = append(e.maintenance.expiry.unsealedReplicas, continued...)
 }
 
-// proposeSeal seals the queued deadlines up to maxUntil, as far as the waiting writes allow.
+// proposeSeal seals the queued expiration times up to maxUntil, as far as the waiting writes allow.
 func (r *replica) proposeSeal(maxUntil int64) {
 	v := r.voter
 	if v == nil || v.leader == nil {
-		r.unsealedDeadlines = nil
+		r.expiry.unsealedExpirations = nil
 		return
 	}
 	if v.processReady(); !v.canPropose() {
 		return
 	}
-	if r.unsealedDeadlines[0] <= r.unsampledUntil { // Any millisecond may be a deadline, so seal as far as possible, which needs the fewest entries.
-		until := min(r.unsampledUntil, r.engine.getSealLimit())
+	if r.expiry.unsealedExpirations[0] <= r.expiry.unsampledUntil { // Any millisecond may be an expiration time, so seal as far as possible, which needs the fewest entries.
+		until := min(r.expiry.unsampledUntil, r.engine.getSealLimit())
 		maxUntil = max(maxUntil, until)
-		r.queueDeadlines([]int64{until, min(until+1, r.unsampledUntil)})
+		r.queueExpirations([]int64{until, min(until+1, r.expiry.unsampledUntil)})
 	}
-	if count, _ := slices.BinarySearch(r.unsealedDeadlines, v.limitExpiryTime(maxUntil)+1); count > 0 {
-		v.proposeData(rangelog.EncodeSeal(r.unsealedDeadlines[count-1]))
-		r.unsealedDeadlines = r.unsealedDeadlines[count:]
+	if count, _ := slices.BinarySearch(r.expiry.unsealedExpirations, v.limitExpiryTime(maxUntil)+1); count > 0 {
+		v.proposeData(rangelog.EncodeSeal(r.expiry.unsealedExpirations[count-1]))
+		r.expiry.unsealedExpirations = r.expiry.unsealedExpirations[count:]
 	}
 }

@@ -15,13 +15,13 @@ import (
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
-// Rule R10: no client has seen an unsealed record as expired. So a write that arrived before the record's deadline can still
+// Rule R10: no client has seen an unsealed record as expired. So a write that arrived before the record's expiration time can still
 // find the record after an election or a queue has delayed it. A write that arrived over SealLimit early protects that
-// deadline: while it is queued, the leader appends nothing that would make the expiry final.
+// expiration time: while it is queued, the leader appends nothing that would make the expiry final.
 //
-// Arrival times and deadlines are Unix milliseconds.
+// Arrival times and expiration times are Unix milliseconds.
 
-const noProtectedDeadline = math.MaxInt64
+const noProtectedExpiration = math.MaxInt64
 
 func convertToUnixMilliseconds(unixNanoseconds int64) int64 {
 	return time.Duration(unixNanoseconds).Milliseconds()
@@ -29,7 +29,7 @@ func convertToUnixMilliseconds(unixNanoseconds int64) int64 {
 
 // getCurrentArrival returns the arrival of a command that this node has now.
 func (r *replica) getCurrentArrival() message.Arrival {
-	return message.Arrival{Time: convertToUnixMilliseconds(r.engine.clock.expiryTime.Latest), CommittedIndex: r.Log.GetLastIndex()}
+	return message.Arrival{Time: convertToUnixMilliseconds(r.engine.clock.expiryTime.Latest), CommittedIndex: r.state.Log.GetLastIndex()}
 }
 
 // findLastArrivalTime returns a time by which the commands of all writes in the Raft log had arrived, or zero if it has none.
@@ -50,7 +50,7 @@ func (v *voter) recordArrival(p *proposal) {
 }
 
 // applySeals returns the time at which the leader evaluates a request on records, and its schedule. Rule R10: a sealed
-// record counts as expired, so the entry must not be visible before that deadline.
+// record counts as expired, so the entry must not be visible before that expiration time.
 func (v *voter) applySeals(p *proposal, records []storage.Record, when rangelog.Schedule) (clock.Interval, rangelog.Schedule) {
 	e := v.replica.engine
 	now := v.rewindToArrival(p, records, e.clock.expiryTime)
@@ -71,9 +71,9 @@ func (v *voter) applySeals(p *proposal, records []storage.Record, when rangelog.
 // rewindToArrival returns the time at which the leader evaluates p on records, before it applies the seals. If a record has
 // expired by now, Earliest goes back to p's arrival.
 //
-// It stops at the arrival of the log's other writes: a cut at the deadline includes a renewal with all earlier entries, so
-// those must have begun before the deadline too. A write of several keys is evaluated at now, because a client that has
-// seen the deadline pass may have read its other keys.
+// It stops at the arrival of the log's other writes: a cut at the expiration time includes a renewal with all earlier entries, so
+// those must have begun before the expiration time too. A write of several keys is evaluated at now, because a client that has
+// seen the expiration time pass may have read its other keys.
 func (v *voter) rewindToArrival(p *proposal, records []storage.Record, now clock.Interval) clock.Interval {
 	l, earliest := v.leader, convertToUnixMilliseconds(now.Earliest)
 	isExpired := func(record storage.Record) bool { return record.ExpiresAt != 0 && record.ExpiresAt <= earliest }
@@ -83,39 +83,39 @@ func (v *voter) rewindToArrival(p *proposal, records []storage.Record, now clock
 	return now
 }
 
-// getFirstProtectedTime returns the earliest deadline that a write with this arrival protects.
+// getFirstProtectedTime returns the earliest expiration time that a write with this arrival protects.
 func getFirstProtectedTime(arrival message.Arrival) int64 {
 	return arrival.Time + rangelog.SealLimit.Milliseconds() + 1
 }
 
-// findProtectedDeadline returns the earliest deadline up to until that p protects, or noProtectedDeadline. Until its records
-// are loaded, p protects any deadline, unless it is a bulk write: those are always late, and would delay every other write.
-func (v *voter) findProtectedDeadline(p *proposal, until int64) int64 {
-	first, deadline := getFirstProtectedTime(p.Arrival), int64(noProtectedDeadline)
+// findProtectedExpiration returns the earliest expiration time up to until that p protects, or noProtectedExpiration. Until its records
+// are loaded, p protects any expiration time, unless it is a bulk write: those are always late, and would delay every other write.
+func (v *voter) findProtectedExpiration(p *proposal, until int64) int64 {
+	first, expiresAt := getFirstProtectedTime(p.Arrival), int64(noProtectedExpiration)
 	switch {
 	case first > until || !p.request.IsConditionalWrite() || p.isRefused:
 	case v.hasLoadedRecords(p):
 		for _, record := range v.getLatestRecords(p, nil) {
 			if first <= record.ExpiresAt && record.ExpiresAt <= until {
-				deadline = min(deadline, record.ExpiresAt)
+				expiresAt = min(expiresAt, record.ExpiresAt)
 			}
 		}
 	case !p.request.Priority.IsBulk():
-		deadline = first
+		expiresAt = first
 	}
-	return deadline
+	return expiresAt
 }
 
-// isLateRenewal reports whether p protects a deadline that may have passed. No write that arrived later may overtake it.
+// isLateRenewal reports whether p protects an expiration time that may have passed. No write that arrived later may overtake it.
 func (v *voter) isLateRenewal(p *proposal) bool {
 	now := v.replica.engine.clock.expiryTime
-	return now.IsBounded() && v.findProtectedDeadline(p, convertToUnixMilliseconds(now.Latest)) != noProtectedDeadline && p.request.CanRenewKey()
+	return now.IsBounded() && v.findProtectedExpiration(p, convertToUnixMilliseconds(now.Latest)) != noProtectedExpiration && p.request.CanRenewKey()
 }
 
 // mayHaveUnreadRenewals reports whether a pause that was long enough to make a renewal late has just ended. The leader then
 // reads its sockets before it appends any write.
 func (e *Engine) mayHaveUnreadRenewals() bool {
-	return e.maintenance.lastPauseDuration > rangelog.SealLimit/2 && e.clock.now.Sub(e.maintenance.lastPauseAt) < 2*e.timing.GetRenewalInterval()
+	return e.maintenance.expiry.lastPauseDuration > rangelog.SealLimit/2 && e.clock.now.Sub(e.maintenance.expiry.lastPauseAt) < 2*e.timing.GetRenewalInterval()
 }
 
 // prioritizeLateRenewals sorts the queue by arrival if it has a late renewal. It admits those renewals and their
@@ -147,16 +147,16 @@ func (v *voter) sortProposalsByArrival() {
 	slices.SortStableFunc(v.proposals, func(a, b *proposal) int { return cmp.Compare(a.Arrival.Time, b.Arrival.Time) })
 }
 
-// limitExpiryTime lowers until, the time up to which the leader seals or deletes, below every protected deadline. It
+// limitExpiryTime lowers until, the time up to which the leader seals or deletes, below every protected expiration time. It
 // returns zero after an election or a pause, until the origins have heard from this leader and resent their writes.
 func (v *voter) limitExpiryTime(until int64) int64 {
 	r, e := v.replica, v.replica.engine
-	wasPaused := e.maintenance.lastPauseAt != 0 && e.clock.now.Sub(e.maintenance.lastPauseAt) < e.timing.GetMaxRoundTrip() // No round trip is measured then.
+	wasPaused := e.maintenance.expiry.lastPauseAt != 0 && e.clock.now.Sub(e.maintenance.expiry.lastPauseAt) < e.timing.GetMaxRoundTrip() // No round trip is measured then.
 	if wasPaused || e.clock.now.Sub(v.leader.electedAt) < e.grants.maxHolderRoundTrip+e.timing.GetRenewalInterval() {
 		return 0
 	}
 	for _, p := range v.proposals {
-		until = min(until, v.findProtectedDeadline(p, until)-1)
+		until = min(until, v.findProtectedExpiration(p, until)-1)
 	}
 	if r.windowCount == 0 {
 		return until
@@ -176,10 +176,10 @@ func (v *voter) limitExpiryTime(until int64) int64 {
 	return until
 }
 
-// Rule R10: a relative deadline counts from a time after which no read misses the write. Reads miss an unscheduled write
+// Rule R10: a relative expiration time counts from a time after which no read misses the write. Reads miss an unscheduled write
 // until its intent arrives.
 
-// needsIntentLead reports whether request is unscheduled, and so needs scheduleAfterIntent for its relative deadline.
+// needsIntentLead reports whether request is unscheduled, and so needs scheduleAfterIntent for its relative expiration time.
 func (e *Engine) needsIntentLead(request *command.Request) bool {
 	return request.HasRelativeExpiry() && !e.maySchedule(request) && len(e.cluster.Nodes) > 1 && e.canStampExactly()
 }

@@ -23,26 +23,26 @@ const maxFeedMessageBytes = 96 << 10
 // feedSender sends the committed entries of all ranges that one holder follows.
 type feedSender struct {
 	followCount int
-	feedWindow  policy.FlowWindow
-	// feedLimit is the offset up to which the transport's queue stays short. Entries that wait here can go to another source.
-	feedLimit    uint64
-	feedDeadline sendDeadline
-	// heldFeeds wait, in order, for room in the window.
-	heldFeeds []*replica
-	// feedCompleteAt is the holder's time of the last request at whose arrival no feed was held.
-	feedCompleteAt clock.Instant
+	window      policy.FlowWindow
+	// offsetLimit is the offset up to which the transport's queue stays short. Entries that wait here can go to another source.
+	offsetLimit uint64
+	flushDueAt  flushTime
+	// heldReplicas wait, in order, for room in the window.
+	heldReplicas []*replica
+	// completeAt is the holder's time of the last request at whose arrival no feed was held.
+	completeAt clock.Instant
 }
 
 func getFeedCost(sent *rangelog.Entry) uint64 { return uint64(len(sent.Data)) + 64 }
 
-// hasRoom reports whether a feed or snapshot window has room. The windows of one kind share an eighth of the memory.
-func (e *Engine) hasRoom(window *policy.FlowWindow) bool {
+// hasCapacityowCapacity reports whether a feed or snapshot window has room. The windows of one kind share an eighth of the memory.
+func (e *Engine) hasWindowCapacity(window *policy.FlowWindow) bool {
 	share := e.options.MemoryBytes / 8 / int64(max(e.grants.followerCount, 4))
-	return window.HasRoom(uint64(min(share, maxFlowWindow)))
+	return window.HasCapacity(uint64(min(share, maxFlowWindow)))
 }
 
-func (e *Engine) hasFeedRoom(s *voterStream) bool {
-	return s.feedWindow.SentBytes < s.feedLimit && e.hasRoom(&s.feedWindow)
+func (e *Engine) hasFeedCapacity(s *voterStream) bool {
+	return s.feed.window.SentBytes < s.feed.offsetLimit && e.hasWindowCapacity(&s.feed.window)
 }
 
 // confirmBytes reports whether total is news. A confirmation waits for the holder's next renewal.
@@ -57,25 +57,25 @@ func (e *Engine) getFeedOutbox(s *voterStream) *[]byte {
 	}
 	outbox := e.getOutbox(s.peer, transport.FeedChannel)
 	if len(*outbox) == 0 {
-		*outbox = message.FeedHeader{Token: s.GetToken(), Offset: s.feedWindow.SentBytes, CompleteAt: s.feedCompleteAt}.AppendTo(*outbox)
+		*outbox = message.FeedHeader{Token: s.state.GetToken(), Offset: s.feed.window.SentBytes, CompleteAt: s.feed.completeAt}.AppendTo(*outbox)
 	}
 	return outbox
 }
 
 // resumeFeeds continues the held feeds as far as the window allows.
 func (e *Engine) resumeFeeds(s *voterStream, confirmedOffset uint64) {
-	e.confirmBytes(s, &s.feedWindow, confirmedOffset)
-	room := int(s.feedWindow.GetSize()*2/3) - e.options.Network.GetQueuedBytes(s.peer.id, transport.FeedChannel)
-	s.feedLimit = s.feedWindow.SentBytes + uint64(max(room, 0))
-	for len(s.heldFeeds) > 0 && e.hasFeedRoom(s) {
-		r := s.heldFeeds[0]
-		s.heldFeeds = s.heldFeeds[1:]
+	e.confirmBytes(s, &s.feed.window, confirmedOffset)
+	room := int(s.feed.window.GetSize()*2/3) - e.options.Network.GetQueuedBytes(s.peer.id, transport.FeedChannel)
+	s.feed.offsetLimit = s.feed.window.SentBytes + uint64(max(room, 0))
+	for len(s.feed.heldReplicas) > 0 && e.hasFeedCapacity(s) {
+		r := s.feed.heldReplicas[0]
+		s.feed.heldReplicas = s.feed.heldReplicas[1:]
 		if holder := r.findSubscriber(s.peer.id); holder != nil && holder.isFeedHeld {
 			holder.isFeedHeld = false
 			r.pushFeed(holder)
 		}
 	}
-	if len(s.heldFeeds) > 0 {
+	if len(s.feed.heldReplicas) > 0 {
 		e.getFeedOutbox(s) // If the last messages were lost, only a header makes the holder confirm their offset.
 	}
 }
@@ -102,11 +102,11 @@ const (
 
 func (r *replica) startFeed(holder *subscriber, follow message.Follow) {
 	if holder.feed.state == feedStopped {
-		holder.stream.followCount++
+		holder.stream.feed.followCount++
 	}
 	holder.feed = feedCursor{state: feedRequested, term: follow.Committed.Term, index: follow.Committed.Index, storedIndex: follow.StoredIndex, acceptedBallot: follow.AcceptedBallot}
 	holder.feed.uncommitted = storage.Position{Term: follow.Committed.Term, Index: follow.Committed.Index + follow.UncommittedCount}
-	if r.voter == nil || !r.IsLoaded {
+	if r.voter == nil || !r.state.IsLoaded {
 		r.fedIndex = 0
 	}
 	if r.isVoting() && follow.Committed.IsBefore(holder.report.Position) && !r.isDivergent(holder) {
@@ -119,18 +119,18 @@ func (r *replica) startFeed(holder *subscriber, follow message.Follow) {
 
 func (s *subscriber) stopFeed() {
 	if s.feed.state != feedStopped {
-		s.stream.followCount--
+		s.stream.feed.followCount--
 	}
 	s.feed = feedCursor{}
 }
 
 // pushFeeds sends the committed entries that followers lack.
 func (r *replica) pushFeeds() {
-	r.fedIndex = r.Log.GetLastIndex()
+	r.fedIndex = r.state.Log.GetLastIndex()
 	var buffer [16]*subscriber
 	followers := buffer[:0]
 	for index := range r.subscribers {
-		if holder := &r.subscribers[index]; holder.stream.followCount > 0 {
+		if holder := &r.subscribers[index]; holder.stream.feed.followCount > 0 {
 			cpucache.Prefetch(holder.subscriberCopy)
 			followers = append(followers, holder)
 		}
@@ -145,13 +145,13 @@ func (r *replica) pushFeed(holder *subscriber) {
 	if cursor.state == feedStopped || holder.isFeedHeld {
 		return
 	}
-	if !r.IsLoaded || !r.IsCopyInEpoch() || cursor.state == feedRequested && !r.verifyFollower(holder) {
+	if !r.state.IsLoaded || !r.state.IsCopyInEpoch() || cursor.state == feedRequested && !r.verifyFollower(holder) {
 		return
 	}
-	if cursor.state == feedAwaitingSnapshot || cursor.index > r.Log.GetLastIndex() {
+	if cursor.state == feedAwaitingSnapshot || cursor.index > r.state.Log.GetLastIndex() {
 		return
 	}
-	if cursor.index < r.Log.Base.Index {
+	if cursor.index < r.state.Log.Base.Index {
 		if cursor.state == feedRequested {
 			cursor.state = feedAwaitingSnapshot
 			r.queueSnapshot(holder.stream, cursor.storedIndex != 0)
@@ -160,14 +160,14 @@ func (r *replica) pushFeed(holder *subscriber) {
 		}
 		return
 	}
-	for _, next := range r.Log.GetEntriesAfter(cursor.index) {
+	for _, next := range r.state.Log.GetEntriesAfter(cursor.index) {
 		cursor.state = feedStreaming
 		if next.Term != cursor.uncommitted.Term || next.Index > cursor.uncommitted.Index {
 			outbox := r.reserveFeed(holder, next)
 			if outbox == nil {
 				return
 			}
-			*outbox = message.FeedEntry{Entry: next, PrecedingTerm: r.Log.GetPosition(cursor.index).Term}.AppendTo(*outbox, r.id)
+			*outbox = message.FeedEntry{Entry: next, PrecedingTerm: r.state.Log.GetPosition(cursor.index).Term}.AppendTo(*outbox, r.id)
 		}
 		cursor.index++
 	}
@@ -177,12 +177,12 @@ func (r *replica) pushFeed(holder *subscriber) {
 // reserveFeed returns the buffer to which the caller appends next. Without room in the window, it holds the feed and returns nil.
 func (r *replica) reserveFeed(holder *subscriber, next *rangelog.Entry) *[]byte {
 	e, s := r.engine, holder.stream
-	if !e.hasFeedRoom(s) {
-		holder.isFeedHeld, s.heldFeeds = true, append(s.heldFeeds, r)
+	if !e.hasFeedCapacity(s) {
+		holder.isFeedHeld, s.feed.heldReplicas = true, append(s.feed.heldReplicas, r)
 		return nil
 	}
-	e.requireArrival(&s.feedDeadline, e.getArrivalDeadline(next.Schedule, deliveryShare, e.grants.maxHolderRoundTrip), s.roundTrip)
+	e.requireArrival(&s.feed.flushDueAt, e.getRequiredArrivalTime(next.Schedule, deliveryShare, e.grants.maxHolderRoundTrip), s.roundTrip)
 	outbox := e.getFeedOutbox(s)
-	s.feedWindow.SentBytes += getFeedCost(next)
+	s.feed.window.SentBytes += getFeedCost(next)
 	return outbox
 }

@@ -16,7 +16,7 @@ const gapMemoryCount = 2048
 // arrivalClock advances only while messages arrive, so a stall of this node or of its link is no peer's silence.
 type arrivalClock struct {
 	lastArrivalAt                     clock.Instant
-	arrivalTime, nextSilenceCheckTime time.Duration
+	elapsedTime, nextSilenceCheckTime time.Duration
 }
 
 // silenceDetector follows the messages of one voter, on the arrivalClock.
@@ -31,51 +31,51 @@ func (e *Engine) recordArrival(from *peer) {
 	if from == e.self {
 		return
 	}
-	e.arrivals.arrivalTime, e.arrivals.lastArrivalAt = e.arrivals.arrivalTime+min(e.clock.now.Sub(e.arrivals.lastArrivalAt), maxFlushInterval), e.clock.now
-	gap := min(e.arrivals.arrivalTime-from.lastArrivalTime, e.timing.GetRenewalInterval()*3/2)
-	from.usualGap, from.lastArrivalTime = max(gap, from.usualGap-from.usualGap/gapMemoryCount), e.arrivals.arrivalTime
+	e.arrivals.elapsedTime, e.arrivals.lastArrivalAt = e.arrivals.elapsedTime+min(e.clock.now.Sub(e.arrivals.lastArrivalAt), maxFlushInterval), e.clock.now
+	gap := min(e.arrivals.elapsedTime-from.silence.lastArrivalTime, e.timing.GetRenewalInterval()*3/2)
+	from.silence.usualGap, from.silence.lastArrivalTime = max(gap, from.silence.usualGap-from.silence.usualGap/gapMemoryCount), e.arrivals.elapsedTime
 	e.setSilence(from, false)
-	if e.arrivals.arrivalTime < e.arrivals.nextSilenceCheckTime || e.isLate() {
+	if e.arrivals.elapsedTime < e.arrivals.nextSilenceCheckTime || e.mayHaveInputBacklog() {
 		return
 	}
-	e.arrivals.nextSilenceCheckTime = e.arrivals.arrivalTime + maxFlushInterval/4
+	e.arrivals.nextSilenceCheckTime = e.arrivals.elapsedTime + maxFlushInterval/4
 	for _, p := range e.peerList {
-		if p.lastFeedAt != 0 && e.clock.now.Sub(p.lastFeedAt) < e.timing.Period && e.arrivals.arrivalTime-p.lastArrivalTime > p.usualGap+maxFlushInterval {
+		if p.lastFeedAt != 0 && e.clock.now.Sub(p.lastFeedAt) < e.timing.Period && e.arrivals.elapsedTime-p.silence.lastArrivalTime > p.silence.usualGap+maxFlushInterval {
 			e.setSilence(p, true)
 		}
 	}
 }
 
 func (e *Engine) setSilence(p *peer, isSilent bool) {
-	if p.isSilent == isSilent {
+	if p.silence.isSilent == isSilent {
 		return
 	}
-	p.isSilent = isSilent
+	p.silence.isSilent = isSilent
 	for _, r := range e.replicaList {
-		if r.source == p {
+		if r.follower.source == p {
 			r.updateBackupSource()
 		}
 	}
 }
 
 func (r *replica) updateBackupSource() {
-	e, isNeeded := r.engine, r.source != nil && r.source.isSilent
-	if r.backupSource != nil && !isNeeded {
-		r.writeHolderRecord(r.backupSource, message.UnfollowKind)
-		r.backupSource = nil
+	e, isNeeded := r.engine, r.follower.source != nil && r.follower.source.silence.isSilent
+	if r.follower.backupSource != nil && !isNeeded {
+		r.writeHolderRecord(r.follower.backupSource, message.UnfollowKind)
+		r.follower.backupSource = nil
 	}
-	if r.backupSource != nil || !isNeeded || len(r.Intents) == 0 || !r.canExtendLog() || r.getFeedLag() > e.timing.GetSilenceTimeout() {
+	if r.follower.backupSource != nil || !isNeeded || len(r.state.Intents) == 0 || !r.canExtendLog() || r.getFeedLag() > e.timing.GetSilenceTimeout() {
 		return
 	}
-	getCost := func(p *peer) time.Duration { return p.roundTrip.GetEstimate() + p.getFeedRateCost(0)/4 }
+	getCost := func(p *peer) time.Duration { return p.roundTrip.GetEstimate() + p.feedPath.getFeedRateCost(0)/4 }
 	for index := range r.voterSubscriptions {
-		if p := r.voterSubscriptions[index].peer; p != e.self && r.isCoveredBy(p) && !p.isSilent && (r.backupSource == nil || getCost(p) < getCost(r.backupSource)) {
-			r.backupSource = p
+		if p := r.voterSubscriptions[index].peer; p != e.self && r.isCoveredBy(p) && !p.silence.isSilent && (r.follower.backupSource == nil || getCost(p) < getCost(r.follower.backupSource)) {
+			r.follower.backupSource = p
 		}
 	}
-	if r.backupSource != nil {
-		r.backupSource.feedRate += r.feedRate // Until the next measurement.
-		r.writeFollow(r.backupSource)
+	if r.follower.backupSource != nil {
+		r.follower.backupSource.feedPath.byteRate += r.follower.feedRate // Until the next measurement.
+		r.writeFollow(r.follower.backupSource)
 		e.nextFlushAt = e.clock.now
 	}
 }

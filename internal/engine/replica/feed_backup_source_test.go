@@ -14,10 +14,10 @@ func TestVoterRecoversAfterBackupSourceReplacesSnapshotSource(t *testing.T) {
 	voter := c.findNode(consensus.Follower)
 	r := voter.getReplica()
 	voter.getVoter().markLogLost()
-	c.runUntil("a remote source", func() bool { return r.source != nil && r.source != r.engine.self })
+	c.runUntil("a remote source", func() bool { return r.follower.source != nil && r.follower.source != r.engine.self })
 	c.runFor(4 * stepDuration)
-	backup := r.voterSubscriptions[slices.IndexFunc(r.voterSubscriptions, func(l voterSubscription) bool { return l.peer != r.source && l.peer != r.engine.self })].peer
-	r.isSnapshotPending, r.backupSource = true, backup
+	backup := r.voterSubscriptions[slices.IndexFunc(r.voterSubscriptions, func(l voterSubscription) bool { return l.peer != r.follower.source && l.peer != r.engine.self })].peer
+	r.follower.isSnapshotPending, r.follower.backupSource = true, backup
 	r.writeFollow(backup)
 	r.setSource(backup)
 	c.runFor(10 * time.Second)

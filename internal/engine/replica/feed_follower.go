@@ -15,8 +15,8 @@ import (
 const (
 	// followerPenalty is the extra round trip that a holder accepts for a source with one follower fewer.
 	followerPenalty = 35 * time.Millisecond
-	// sourceBonus exceeds followerPenalty, so that the load that a change moves is no reason to change back.
-	sourceBonus = followerPenalty + 3*time.Millisecond
+	// sourceHysteresis exceeds followerPenalty, so that the load that a change moves is no reason to change back.
+	sourceHysteresis = followerPenalty + 3*time.Millisecond
 	// urgentCostDifference separates a fault of the source from its distance and load.
 	urgentCostDifference = 30 * time.Second
 )
@@ -30,19 +30,19 @@ type feedFollower struct {
 	releasedPosition storage.Position
 	// avoidsUntil is when no voter is avoided any longer for having stalled this range, or zero.
 	avoidsUntil clock.Instant
-	// improveAt is when the range may leave a working source for a better one, or zero.
-	improveAt         clock.Instant
-	feedRate          float64 // In bytes per second.
-	committedBytes    int
-	followedAt        clock.Instant
-	lastUnscheduledAt clock.Instant // The arrival of an unscheduled entry.
-	lastProgressAt    clock.Instant
-	behindIndex       uint64 // The released index at behindSince, which the log has not reached.
-	behindSince       clock.Instant
-	followSequence    uint64 // Orders the requests of all ranges.
-	keepsSourceUntil  clock.Instant
-	isSnapshotPending bool
-	install           *snapshotInstall
+	// nextSourceSelectionAt is when the range may leave a working source for a better one, or zero.
+	nextSourceSelectionAt clock.Instant
+	feedRate              float64 // In bytes per second.
+	committedBytes        int
+	followedAt            clock.Instant
+	lastUnscheduledAt     clock.Instant // The arrival of an unscheduled entry.
+	lastProgressAt        clock.Instant
+	behindIndex           uint64 // The released index at behindSince, which the log has not reached.
+	behindSince           clock.Instant
+	sequence              uint64 // Orders the requests of all ranges.
+	keepsSourceUntil      clock.Instant
+	isSnapshotPending     bool
+	install               *snapshotInstall
 }
 
 func (e *Engine) receiveFeed(from *peer, d *message.Decoder) {
@@ -70,13 +70,13 @@ func (e *Engine) receiveFeed(from *peer, d *message.Decoder) {
 		}
 	}
 	// The entries of an earlier stream are as good as any, but its offsets and times have no meaning.
-	if s := from.holderStream; s != nil && s.GetToken() == header.Token {
+	if s := from.holderStream; s != nil && s.state.GetToken() == header.Token {
 		s.feedOffset, s.feedCompleteAt = header.Offset, header.CompleteAt
 	}
 }
 
 func (r *replica) acceptsFeedEntry(next *rangelog.Entry) bool {
-	return r.canExtendLog() && r.IsCopyInEpoch() && lineage.GetEpoch(next.Term) == r.Epoch
+	return r.canExtendLog() && r.state.IsCopyInEpoch() && lineage.GetEpoch(next.Term) == r.state.Epoch
 }
 
 func (r *replica) receiveFeedEntry(from *peer, next *rangelog.Entry, precedingTerm uint64) {
@@ -88,7 +88,7 @@ func (r *replica) receiveFeedEntry(from *peer, next *rangelog.Entry, precedingTe
 		return
 	}
 	// As in Raft, an entry extends only the log that ends at its predecessor.
-	switch last := r.Log.GetLast(); {
+	switch last := r.state.Log.GetLast(); {
 	case last == storage.Position{Term: precedingTerm, Index: next.Index - 1}:
 		r.appendCommitted(next)
 	case next.Index <= last.Index:
@@ -100,7 +100,7 @@ func (r *replica) receiveFeedEntry(from *peer, next *rangelog.Entry, precedingTe
 
 // handleFeedGap asks again, unless the source had not received the last request.
 func (r *replica) handleFeedGap(from *peer) {
-	if from == r.source && from.holderStream.feedCompleteAt > r.followedAt {
+	if from == r.follower.source && from.holderStream.feedCompleteAt > r.follower.followedAt {
 		r.followSource()
 	}
 }
@@ -111,36 +111,36 @@ func (r *replica) followSource() {
 }
 
 func (r *replica) requestFeed() {
-	r.followedAt, r.isSnapshotPending = r.engine.clock.now, false
+	r.follower.followedAt, r.follower.isSnapshotPending = r.engine.clock.now, false
 	r.engine.lastFollowSequence++
-	r.followSequence = r.engine.lastFollowSequence
-	needsSnapshot := !r.IsLoaded || r.Log.GetLastIndex() < r.ConsistentFrom.Index // checkFeedProgress then repeats the request.
-	if r.source != nil && r.source != r.engine.self && (!needsSnapshot || !r.engine.isInstallStalled()) {
-		r.writeFollow(r.source)
+	r.follower.sequence = r.engine.lastFollowSequence
+	needsSnapshot := !r.state.IsLoaded || r.state.Log.GetLastIndex() < r.state.ConsistentFrom.Index // checkFeedProgress then repeats the request.
+	if r.follower.source != nil && r.follower.source != r.engine.self && (!needsSnapshot || !r.engine.isInstallStalled()) {
+		r.writeFollow(r.follower.source)
 	}
 }
 
 func (r *replica) writeFollow(source *peer) {
-	committed := r.Log.GetLast()
+	committed := r.state.Log.GetLast()
 	r.writeHolderRecord(source, message.Follow{
-		Committed: committed, StoredIndex: r.Visible.Index, AcceptedBallot: r.getAcceptedBallot(),
-		UncommittedCount: r.tail.GetLast(committed).Index - committed.Index,
+		Committed: committed, StoredIndex: r.state.Visible.Index, AcceptedBallot: r.getAcceptedBallot(),
+		UncommittedCount: r.follower.tail.GetLast(committed).Index - committed.Index,
 	})
 }
 
 func (r *replica) forgetSource(p *peer) {
-	if r.backupSource == p {
-		r.backupSource = nil
+	if r.follower.backupSource == p {
+		r.follower.backupSource = nil
 	}
-	if r.source == p {
-		r.source, r.isSnapshotPending = nil, false
+	if r.follower.source == p {
+		r.follower.source, r.follower.isSnapshotPending = nil, false
 		r.requestReroute()
 	}
 }
 
 // canFeedItself reports whether this node's Raft log continues its committed log, and is being extended.
 func (r *replica) canFeedItself() bool {
-	return r.isVoting() && r.IsLoaded && r.Log.GetLastIndex() >= r.voter.log.Base.Index && !r.voter.isCutOffFromLeader() &&
+	return r.isVoting() && r.state.IsLoaded && r.state.Log.GetLastIndex() >= r.voter.log.Base.Index && !r.voter.isCutOffFromLeader() &&
 		slices.Contains(r.getVoters(), r.engine.self.id)
 }
 
@@ -160,33 +160,33 @@ func (r *replica) getSourceCost(l *voterSubscription) time.Duration {
 	if p.health >= impaired || !l.IsCovering {
 		cost += time.Minute
 	}
-	if p == r.source {
-		return cost + p.getFeedRateCost(0) - sourceBonus
+	if p == r.follower.source {
+		return cost + p.feedPath.getFeedRateCost(0) - sourceHysteresis
 	}
 	if p.isCatchingUp {
 		cost += urgentCostDifference / 2
 	}
-	return cost + p.getFeedRateCost(r.feedRate)
+	return cost + p.feedPath.getFeedRateCost(r.follower.feedRate)
 }
 
 // isSourceDelivering reports whether the feed of the source still arrives, for any range.
 func (r *replica) isSourceDelivering() bool {
 	e := r.engine
-	silence := e.clock.now.Sub(max(r.source.lastFeedAt, r.source.gapEndsAt))
+	silence := e.clock.now.Sub(max(r.follower.source.lastFeedAt, r.follower.source.gapEndsAt))
 	// A retransmission delays the feed for less time than a change to a stream whose window must grow first.
-	return silence < e.getSilenceTimeout(r.source)+2*r.source.roundTrip.GetEstimate() || e.isLate() && silence < e.timing.Period
+	return silence < e.getSilenceTimeout(r.follower.source)+2*r.follower.source.roundTrip.GetEstimate() || e.mayHaveInputBacklog() && silence < e.timing.Period
 }
 
 func (r *replica) chooseSource() {
 	e := r.engine
-	if r.isAwaitingSnapshot() && r.source.isLive {
+	if r.isAwaitingSnapshot() && r.follower.source.isLive {
 		return
 	}
 	var best *voterSubscription
 	for index := range r.voterSubscriptions {
 		l := &r.voterSubscriptions[index]
 		// A node that is late misjudges its peers, and a change of source makes it read entries twice.
-		if l.peer == r.source && l.peer != e.self && e.isLate() && l.avoidedUntil <= e.clock.now && l.peer.isLive && r.isSourceDelivering() && !r.canFeedItself() {
+		if l.peer == r.follower.source && l.peer != e.self && e.mayHaveInputBacklog() && l.avoidedUntil <= e.clock.now && l.peer.isLive && r.isSourceDelivering() && !r.canFeedItself() {
 			return
 		}
 		isUsable := l.peer == e.self && r.canFeedItself() || l.peer != e.self && l.peer.isResponsive()
@@ -194,7 +194,7 @@ func (r *replica) chooseSource() {
 			best = l
 		}
 	}
-	if best == nil || best.peer == r.source || r.postponeChange(best) {
+	if best == nil || best.peer == r.follower.source || r.postponeChange(best) {
 		return
 	}
 	r.setSource(best.peer)
@@ -202,24 +202,24 @@ func (r *replica) chooseSource() {
 
 func (r *replica) setSource(source *peer) {
 	e := r.engine
-	if r.source != nil && r.source != e.self {
-		r.writeHolderRecord(r.source, message.UnfollowKind)
-		if r.install != nil && !r.install.isComplete {
+	if r.follower.source != nil && r.follower.source != e.self {
+		r.writeHolderRecord(r.follower.source, message.UnfollowKind)
+		if r.follower.install != nil && !r.follower.install.isComplete {
 			r.abortInstall()
 		}
 	}
 	e.logger.Debug("feed source changed", "range", r.id, "source", source.id)
-	if r.source != nil {
-		r.source.feedRate -= r.feedRate
+	if r.follower.source != nil {
+		r.follower.source.feedPath.byteRate -= r.follower.feedRate
 	}
-	r.source, source.feedRate = source, source.feedRate+r.feedRate
+	r.follower.source, source.feedPath.byteRate = source, source.feedPath.byteRate+r.follower.feedRate
 	defer r.updateBackupSource()
-	if r.source == r.backupSource {
+	if r.follower.source == r.follower.backupSource {
 		// It has the request already. Only the previous source could send, or cancel, a snapshot that it has announced.
-		r.backupSource, r.followedAt, r.isSnapshotPending = nil, e.clock.now, false
+		r.follower.backupSource, r.follower.followedAt, r.follower.isSnapshotPending = nil, e.clock.now, false
 		return
 	}
-	if r.followedAt == 0 {
+	if r.follower.followedAt == 0 {
 		r.requestFeed() // The subscriptions have just reported the copy.
 	} else {
 		r.followSource()
@@ -229,51 +229,51 @@ func (r *replica) setSource(source *peer) {
 // postponeChange reports whether the range keeps a working source for now. Each range waits for a random time, so the
 // voters' loads and the new stream's window can follow. Otherwise all holders would move from voter to voter together.
 func (r *replica) postponeChange(best *voterSubscription) bool {
-	e, current := r.engine, r.findVoterSubscription(r.source)
-	if current == nil || r.source == e.self || !r.source.isResponsive() || r.getSourceCost(current)-r.getSourceCost(best) > urgentCostDifference {
+	e, current := r.engine, r.findVoterSubscription(r.follower.source)
+	if current == nil || r.follower.source == e.self || !r.follower.source.isResponsive() || r.getSourceCost(current)-r.getSourceCost(best) > urgentCostDifference {
 		return false
 	}
 	maxDelay := 2 * e.timing.Period
 	if r.getFeedLag() > e.getMaxFeedLag() {
 		maxDelay /= 8
 	}
-	if r.improveAt == 0 || r.improveAt > e.clock.now.Add(maxDelay) {
-		r.improveAt = e.clock.now.Add(time.Duration(e.options.Random.Int64N(int64(maxDelay))))
+	if r.follower.nextSourceSelectionAt == 0 || r.follower.nextSourceSelectionAt > e.clock.now.Add(maxDelay) {
+		r.follower.nextSourceSelectionAt = e.clock.now.Add(time.Duration(e.options.Random.Int64N(int64(maxDelay))))
 		r.scheduleTick()
 	}
-	return e.clock.now < r.improveAt
+	return e.clock.now < r.follower.nextSourceSelectionAt
 }
 
 // improveSourceIfDue reports whether a postponed change is still to come.
 func (r *replica) improveSourceIfDue() (isPending bool) {
-	if r.improveAt != 0 && r.engine.clock.now >= r.improveAt {
+	if r.follower.nextSourceSelectionAt != 0 && r.engine.clock.now >= r.follower.nextSourceSelectionAt {
 		r.chooseSource()
-		r.improveAt = 0
+		r.follower.nextSourceSelectionAt = 0
 	}
-	return r.improveAt != 0
+	return r.follower.nextSourceSelectionAt != 0
 }
 
 // getFeedLag returns how long the oldest released entry has been missing from the committed log.
 func (r *replica) getFeedLag() time.Duration {
-	if r.behindSince == 0 || r.IsLoaded && r.IsCopyInEpoch() && r.Log.GetLastIndex() >= r.behindIndex {
+	if r.follower.behindSince == 0 || r.state.IsLoaded && r.state.IsCopyInEpoch() && r.state.Log.GetLastIndex() >= r.follower.behindIndex {
 		return 0
 	}
-	return r.engine.clock.now.Sub(r.behindSince)
+	return r.engine.clock.now.Sub(r.follower.behindSince)
 }
 
 // isSourceStalled reports whether the entries that the log lacks are not on their way. Entries that are queued behind
 // those of other ranges are on their way, and a second request would only add a copy.
 func (r *replica) isSourceStalled() bool {
-	e, source := r.engine, r.source
-	since, timeout := max(r.behindSince, r.lastProgressAt, r.followedAt), e.getSilenceTimeout(source)
+	e, source := r.engine, r.follower.source
+	since, timeout := max(r.follower.behindSince, r.follower.lastProgressAt, r.follower.followedAt), e.getSilenceTimeout(source)
 	switch {
 	case e.clock.now.Sub(since) > 5*e.timing.Period:
 		return true
-	case source == e.self && (e.isLate() || e.isOverloadRecent()):
+	case source == e.self && (e.mayHaveInputBacklog() || e.isOverloadRecent()):
 		return e.clock.now.Sub(since) > e.timing.Period
 	case source == e.self:
 		return e.clock.now.Sub(since) > timeout
-	case min(r.getFeedLag(), e.clock.now.Sub(r.followedAt)) > e.timing.Period/2 && !e.isLate() && r.hasTimelySource():
+	case min(r.getFeedLag(), e.clock.now.Sub(r.follower.followedAt)) > e.timing.Period/2 && !e.mayHaveInputBacklog() && r.hasTimelySource():
 		return true // The path still delivers, but too slowly.
 	}
 	deadline := since.Add(timeout / 2)
@@ -295,7 +295,7 @@ func (r *replica) getStallBackoff() (backoff time.Duration) {
 func (r *replica) hasTimelySource() bool {
 	e := r.engine
 	return slices.ContainsFunc(r.voterSubscriptions, func(l voterSubscription) bool {
-		return l.peer != r.source && l.peer.feedRate > 0 && e.clock.now.Sub(l.peer.lastSlowFeedAt) > e.timing.Period/2
+		return l.peer != r.follower.source && l.peer.feedPath.byteRate > 0 && e.clock.now.Sub(l.peer.feedPath.lastSlowFeedAt) > e.timing.Period/2
 	})
 }
 
@@ -303,50 +303,50 @@ func (r *replica) hasTimelySource() bool {
 func (r *replica) checkFeedProgress() (isBehind bool) {
 	e := r.engine
 	// With every released entry in the log, an old intent waits for the voters, not for the feed, and blocks only its keys.
-	hasReleasedEntries := r.IsLoaded && r.IsCopyInEpoch() && r.ReleasedIndex <= r.Log.GetLastIndex()
-	if (len(r.voterSubscriptions) == 0 || !hasReleasedEntries) && len(r.Intents) > 0 && e.clock.now.Sub(r.Intents[0].SeenAt) > maxIntentAge {
+	hasReleasedEntries := r.state.IsLoaded && r.state.IsCopyInEpoch() && r.state.ReleasedIndex <= r.state.Log.GetLastIndex()
+	if (len(r.voterSubscriptions) == 0 || !hasReleasedEntries) && len(r.state.Intents) > 0 && e.clock.now.Sub(r.state.Intents[0].SeenAt) > maxIntentAge {
 		r.discardIntents()
 	}
 	if len(r.voterSubscriptions) == 0 || hasReleasedEntries {
-		r.behindSince = 0
-		if r.avoidsUntil != 0 && e.clock.now > r.avoidsUntil {
-			r.avoidsUntil = 0
+		r.follower.behindSince = 0
+		if r.follower.avoidsUntil != 0 && e.clock.now > r.follower.avoidsUntil {
+			r.follower.avoidsUntil = 0
 			r.chooseSource()
 		}
 		return false
 	}
 	r.startCopyIfMissing()
 	if r.getFeedLag() == 0 {
-		r.behindSince, r.behindIndex = e.clock.now, r.ReleasedIndex
+		r.follower.behindSince, r.follower.behindIndex = e.clock.now, r.state.ReleasedIndex
 	}
 	if r.voter != nil && r.getFeedLag() > e.timing.GetSilenceTimeout() {
 		e.healthMonitor.lastBehindAt = e.clock.now
 	}
-	if r.isSnapshotPending && e.clock.now.Sub(max(r.followedAt, r.source.lastChunkAt)) > 5*e.timing.Period {
-		if r.install != nil && !r.install.isComplete {
+	if r.follower.isSnapshotPending && e.clock.now.Sub(max(r.follower.followedAt, r.follower.source.lastChunkAt)) > 5*e.timing.Period {
+		if r.follower.install != nil && !r.follower.install.isComplete {
 			r.abortInstall()
 		}
-		r.isSnapshotPending = false // The source sends no snapshot of any range, so the request was lost.
+		r.follower.isSnapshotPending = false // The source sends no snapshot of any range, so the request was lost.
 	}
-	if r.source == nil || r.isSnapshotPending || r.install != nil || r.IsLoaded && !r.canExtendLog() {
+	if r.follower.source == nil || r.follower.isSnapshotPending || r.follower.install != nil || r.state.IsLoaded && !r.canExtendLog() {
 		return true
 	}
-	if r.IsLoaded {
+	if r.state.IsLoaded {
 		e.healthMonitor.nextFeedLag = max(e.healthMonitor.nextFeedLag, r.getFeedLag())
 		// A range that has just moved brings its lag from the previous source.
-		if r.getFeedLag() > e.getMaxFeedLag() && e.clock.now.Sub(r.followedAt) > e.timing.GetMaxRoundTrip() {
-			e.recordSlowFeed(r.source)
+		if r.getFeedLag() > e.getMaxFeedLag() && e.clock.now.Sub(r.follower.followedAt) > e.timing.GetMaxRoundTrip() {
+			e.recordSlowFeed(r.follower.source)
 		}
 	}
-	if previous := r.source; !previous.isLive {
+	if previous := r.follower.source; !previous.isLive {
 		r.chooseSource()
 	} else if r.isSourceStalled() {
 		e.counters.FeedStallCount++
 		r.discardTail()
-		r.avoidsUntil = e.clock.now.Add(5 * e.timing.Period)
-		r.findVoterSubscription(previous).avoidedUntil = r.avoidsUntil
+		r.follower.avoidsUntil = e.clock.now.Add(5 * e.timing.Period)
+		r.findVoterSubscription(previous).avoidedUntil = r.follower.avoidsUntil
 		r.chooseSource()
-		if r.source == previous {
+		if r.follower.source == previous {
 			r.followSource()
 		}
 	}

@@ -21,14 +21,14 @@ const (
 
 // feedRateMeter measures the committed entries of each range, and of each source.
 type feedRateMeter struct {
-	committedBytes     int // Since feedRatesUpdatedAt.
-	feedRatesUpdatedAt clock.Instant
-	hasFeedRates       bool
+	committedBytes int // Since ratesUpdatedAt.
+	ratesUpdatedAt clock.Instant
+	hasRates       bool
 }
 
 // feedPath is the load that a holder puts on the path from one voter, and what it has learned of that path's capacity.
 type feedPath struct {
-	feedRate float64 // The sum over the ranges that it follows there, in bytes per second.
+	byteRate float64 // The sum over the ranges that it follows there, in bytes per second.
 	// slowness rises while that feed lags or the voter is busy, and decays. Each unit adds feedRatePenalty once more.
 	slowness       float64
 	lastSlowFeedAt clock.Instant
@@ -36,47 +36,47 @@ type feedPath struct {
 }
 
 func (p *feedPath) getFeedRateCost(addedRate float64) time.Duration {
-	return time.Duration((p.feedRate + addedRate) / 1e6 * (1 + p.slowness) * float64(feedRatePenalty))
+	return time.Duration((p.byteRate + addedRate) / 1e6 * (1 + p.slowness) * float64(feedRatePenalty))
 }
 
 // getMaxFeedLag returns the lag that no batching or reordering explains.
 func (e *Engine) getMaxFeedLag() time.Duration { return e.timing.GetRenewalInterval() * 3 / 2 }
 
 func (e *Engine) recordSlowFeed(p *peer) {
-	if e.feedMeter.hasFeedRates && e.clock.now.Sub(p.lastSlowFeedAt) > e.timing.GetSilenceTimeout() && !e.isLate() {
-		p.slowness, p.lastSlowFeedAt, e.unsweptCount = min(p.slowness+0.5, maxSlowness), e.clock.now, len(e.replicaList)
+	if e.feedMeter.hasRates && e.clock.now.Sub(p.feedPath.lastSlowFeedAt) > e.timing.GetSilenceTimeout() && !e.mayHaveInputBacklog() {
+		p.feedPath.slowness, p.feedPath.lastSlowFeedAt, e.unsweptCount = min(p.feedPath.slowness+0.5, maxSlowness), e.clock.now, len(e.replicaList)
 	}
 }
 
 func (e *Engine) updateFeedRatesIfDue() {
-	seconds := e.clock.now.Sub(e.feedMeter.feedRatesUpdatedAt).Seconds()
+	seconds := e.clock.now.Sub(e.feedMeter.ratesUpdatedAt).Seconds()
 	if seconds < e.timing.Period.Seconds()/2 {
 		return
 	}
-	hadRates := e.feedMeter.hasFeedRates
+	hadRates := e.feedMeter.hasRates
 	rate := float64(e.feedMeter.committedBytes) / seconds
 	// A lag at a lower rate suggests a source with a slow uplink, which the ranges should leave too.
-	e.feedMeter.hasFeedRates = rate > minMeasuredFeedRate || rate > minMeasuredFeedRate/8 && (hadRates || e.healthMonitor.feedLag > e.timing.GetSilenceTimeout())
-	e.feedMeter.committedBytes, e.feedMeter.feedRatesUpdatedAt = 0, e.clock.now
+	e.feedMeter.hasRates = rate > minMeasuredFeedRate || rate > minMeasuredFeedRate/8 && (hadRates || e.healthMonitor.feedLag > e.timing.GetSilenceTimeout())
+	e.feedMeter.committedBytes, e.feedMeter.ratesUpdatedAt = 0, e.clock.now
 	if !hadRates {
 		return
 	}
 	for _, p := range e.peerList {
-		p.feedRate, p.slowness = 0, min(p.slowness*(1-slownessDecay)+max(p.utilization-busyUtilization, 0), maxSlowness)
+		p.feedPath.byteRate, p.feedPath.slowness = 0, min(p.feedPath.slowness*(1-slownessDecay)+max(p.feedPath.utilization-busyUtilization, 0), maxSlowness)
 	}
 	for _, r := range e.replicaList {
-		if r.feedRate = 0; e.feedMeter.hasFeedRates {
-			r.feedRate = float64(r.committedBytes) / seconds
+		if r.follower.feedRate = 0; e.feedMeter.hasRates {
+			r.follower.feedRate = float64(r.follower.committedBytes) / seconds
 		}
-		if r.committedBytes = 0; r.source != nil {
-			r.source.feedRate += r.feedRate
+		if r.follower.committedBytes = 0; r.follower.source != nil {
+			r.follower.source.feedPath.byteRate += r.follower.feedRate
 		}
 	}
 	e.unsweptCount = len(e.replicaList)
 }
 
 func (r *replica) countCommittedBytes(size int) {
-	if r.engine.feedMeter.committedBytes += size; r.engine.feedMeter.hasFeedRates {
-		r.committedBytes += size
+	if r.engine.feedMeter.committedBytes += size; r.engine.feedMeter.hasRates {
+		r.follower.committedBytes += size
 	}
 }

@@ -14,7 +14,7 @@ import (
 // pushUncommitted sends the entries of the Raft log to a follower that has the whole committed log. It stops at a
 // membership change, whose release can depend on holders that know of its commit.
 func (r *replica) pushUncommitted(holder *subscriber) {
-	cursor, committed := &holder.feed, r.Log.GetLast()
+	cursor, committed := &holder.feed, r.state.Log.GetLast()
 	if !r.isVoting() || !r.voter.log.HasPosition(committed) {
 		return
 	}
@@ -36,11 +36,11 @@ func (r *replica) pushUncommitted(holder *subscriber) {
 }
 
 func (r *replica) receiveUncommitted(from *peer, next *rangelog.Entry) {
-	switch committed := r.Log.GetLast(); {
+	switch committed := r.state.Log.GetLast(); {
 	case !r.acceptsFeedEntry(next):
-	case r.tail.AddEntry(committed, next):
-		r.commitTail(r.releasedPosition)
-	case next.Index <= r.tail.GetLast(committed).Index:
+	case r.follower.tail.AddEntry(committed, next):
+		r.commitTail(r.follower.releasedPosition)
+	case next.Index <= r.follower.tail.GetLast(committed).Index:
 		r.engine.counters.DuplicateEntryCount++
 	default:
 		r.handleFeedGap(from)
@@ -50,7 +50,7 @@ func (r *replica) receiveUncommitted(from *peer, next *rangelog.Entry) {
 // commitTail extends the committed log by the uncommitted entries up to proof, a committed position.
 func (r *replica) commitTail(proof storage.Position) {
 	for {
-		next := r.tail.FindCommitted(r.Log.GetLast(), proof)
+		next := r.follower.tail.FindCommitted(r.state.Log.GetLast(), proof)
 		if next == nil {
 			return
 		}
@@ -63,4 +63,4 @@ func (r *replica) commitTail(proof storage.Position) {
 }
 
 // discardTail leaves a gap in the feed, after which the holder asks for the entries again.
-func (r *replica) discardTail() { r.tail = lease.UncommittedTail{} }
+func (r *replica) discardTail() { r.follower.tail = lease.UncommittedTail{} }

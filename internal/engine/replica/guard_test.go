@@ -47,12 +47,12 @@ func TestFeedEntryExtendsOnlyTheLogOfItsPredecessor(t *testing.T) {
 	c := newTestCluster(t)
 	holder := c.nodes[testVoterCount]
 	r := holder.getReplica()
-	last := r.Log.GetLast()
+	last := r.state.Log.GetLast()
 	next := &rangelog.Entry{Position: storage.Position{Term: last.Term + 1, Index: last.Index + 1}}
 	feedEntry := func(precedingTerm uint64) storage.Position {
 		payload := message.FeedEntry{Entry: next, PrecedingTerm: precedingTerm}.AppendTo(message.FeedHeader{}.AppendTo(nil), 0)
-		c.deliverMessage(testMessage{r.source.id, holder.id, transport.FeedChannel, payload})
-		return r.Log.GetLast()
+		c.deliverMessage(testMessage{r.follower.source.id, holder.id, transport.FeedChannel, payload})
+		return r.state.Log.GetLast()
 	}
 	require.Equal(t, last, feedEntry(next.Term))
 	require.Equal(t, next.Position, feedEntry(last.Term))
@@ -64,11 +64,11 @@ func TestFeedStartsOnlyAfterHolderKnowsTheEpoch(t *testing.T) {
 	c := newTestCluster(t)
 	holder := c.nodes[testVoterCount]
 	r := holder.getReplica()
-	source := c.nodes[r.source.id-1].getReplica()
+	source := c.nodes[r.follower.source.id-1].getReplica()
 	requestFeed := func() feedState {
-		r.source = holder.engine.getPeer(source.engine.self.id)
+		r.follower.source = holder.engine.getPeer(source.engine.self.id)
 		r.followSource()
-		holder.engine.sendLeaseRequest(r.source)
+		holder.engine.sendLeaseRequest(r.follower.source)
 		messages := c.messages
 		c.messages = nil
 		for _, m := range messages {
@@ -78,9 +78,9 @@ func TestFeedStartsOnlyAfterHolderKnowsTheEpoch(t *testing.T) {
 		}
 		return source.findSubscriber(holder.id).feed.state
 	}
-	source.observeEpoch(r.Epoch+1, nil)
+	source.observeEpoch(r.state.Epoch+1, nil)
 	require.Equal(t, feedStopped, requestFeed())
-	r.observeEpoch(source.Epoch, nil)
+	r.observeEpoch(source.state.Epoch, nil)
 	require.Equal(t, feedRequested, requestFeed())
 }
 
@@ -93,8 +93,8 @@ func TestEachLogBatchReportsItsOwnGrantAges(t *testing.T) {
 	*outbox = message.Leaderless{}.AppendTo(nil, 0) // Other records normally precede the acknowledgement.
 	expectedAges := []time.Duration{time.Second, 0}
 	for _, age := range expectedAges {
-		e.getPeer(holder.id).voterStream.AnswerRequest(holder.engine.clock.now, true, e.clock.now.Add(-age))
-		e.logWriter.logBatchNumber++
+		e.getPeer(holder.id).voterStream.state.AnswerRequest(holder.engine.clock.now, true, e.clock.now.Add(-age))
+		e.logWriter.batchNumber++
 		v.broadcastDurableAck(v.log.GetLast())
 	}
 
@@ -129,7 +129,7 @@ func TestReplyPublishesItsIntents(t *testing.T) {
 	c := newTestCluster(t)
 	source, holder := c.findNode(consensus.Leader), c.nodes[testVoterCount]
 	r, p := holder.getReplica(), source.engine.getPeer(holder.id)
-	position := r.Log.GetLast()
+	position := r.state.Log.GetLast()
 	position.Index++
 	entry, err := rangelog.DecodeEntry(position, rangelog.EncodeCommand(rangelog.RequestID{}, rangelog.Schedule{}, nil, []storage.Write{{Key: []byte("counter")}}))
 	require.NoError(t, err)

@@ -37,7 +37,7 @@ func (h health) penalize(isUnstable bool) health {
 }
 
 type healthState struct {
-	health         health
+	level          health
 	lastImpairedAt clock.Instant
 	isolatedSince  clock.Instant // Zero unless the node is isolated.
 	lastIsolatedAt clock.Instant
@@ -64,8 +64,8 @@ func (e *Engine) updateHealth() {
 	e.updateSlowVoter()
 	if reason := e.findImpairment(); reason != "" {
 		e.healthMonitor.lastImpairedAt = e.clock.now
-		if e.healthMonitor.health < impaired && e.leadership.leaderCount > 0 {
-			e.logger.Warn("handing over the leaderships", "reason", reason, "range_count", e.leadership.leaderCount)
+		if e.healthMonitor.level < impaired && e.leadership.rangeCount > 0 {
+			e.logger.Warn("handing over the leaderships", "reason", reason, "range_count", e.leadership.rangeCount)
 		}
 	}
 	if 2*(e.leases.timelyVoterCount-e.leases.stalledVoterCount) >= e.leases.subscribedVoterCount {
@@ -73,22 +73,22 @@ func (e *Engine) updateHealth() {
 	} else if e.healthMonitor.lastBehindAt, e.healthMonitor.lastIsolatedAt = e.clock.now, e.clock.now; e.healthMonitor.isolatedSince == 0 {
 		e.healthMonitor.isolatedSince = e.clock.now
 	}
-	previous, isImpaired := e.healthMonitor.health, e.healthMonitor.lastImpairedAt != 0 && e.clock.now.Sub(e.healthMonitor.lastImpairedAt) < e.timing.Period
+	previous, isImpaired := e.healthMonitor.level, e.healthMonitor.lastImpairedAt != 0 && e.clock.now.Sub(e.healthMonitor.lastImpairedAt) < e.timing.Period
 	switch {
 	case e.healthMonitor.drainStartedAt != 0:
-		e.healthMonitor.health = leaving
-	case isImpaired && max(e.getLogWriteDelay(), e.logWriter.lastLogWriteDuration) > e.getSyncTimeout():
-		e.healthMonitor.health = stalled
+		e.healthMonitor.level = leaving
+	case isImpaired && max(e.getLogWriteDelay(), e.logWriter.lastWriteDuration) > e.getSyncTimeout():
+		e.healthMonitor.level = stalled
 	case e.healthMonitor.isolatedSince != 0:
-		e.healthMonitor.health = isolated
+		e.healthMonitor.level = isolated
 	case isImpaired:
-		e.healthMonitor.health = impaired
+		e.healthMonitor.level = impaired
 	case !e.hasStableBound():
-		e.healthMonitor.health = unboundedClock
+		e.healthMonitor.level = unboundedClock
 	default:
-		e.healthMonitor.health = healthy
+		e.healthMonitor.level = healthy
 	}
-	if e.healthMonitor.health != previous && e.leadership.leaderCount > 0 {
+	if e.healthMonitor.level != previous && e.leadership.rangeCount > 0 {
 		e.handlePeerChange(e.self)
 	}
 	e.updateCongestion()
@@ -98,7 +98,7 @@ func (e *Engine) updateHealth() {
 func (e *Engine) findImpairment() string {
 	delay, timeout := e.getLogWriteDelay(), e.getSyncTimeout()
 	switch {
-	case delay > timeout*3/2 || min(delay, e.logWriter.lastLogWriteDuration) > timeout:
+	case delay > timeout*3/2 || min(delay, e.logWriter.lastWriteDuration) > timeout:
 		return "the disk is slow to sync the log"
 	case e.stateWriter.unstoredBytes > e.options.MemoryBytes/12:
 		return "the disk is slow to store writes"
@@ -125,9 +125,9 @@ func (e *Engine) getSyncTimeout() time.Duration {
 
 // recordStall notes that this process has not run for stall, which is no evidence against its disk.
 func (e *Engine) recordStall(stall time.Duration) {
-	e.healthMonitor.lastStallAt, e.logWriter.lastLogWriteDuration = e.clock.now, max(e.logWriter.lastLogWriteDuration-stall, 0)
-	if e.logWriter.logWriteStartedAt != 0 {
-		e.logWriter.logWriteStartedAt = min(e.logWriter.logWriteStartedAt.Add(stall), e.clock.now)
+	e.healthMonitor.lastStallAt, e.logWriter.lastWriteDuration = e.clock.now, max(e.logWriter.lastWriteDuration-stall, 0)
+	if e.logWriter.writeStartedAt != 0 {
+		e.logWriter.writeStartedAt = min(e.logWriter.writeStartedAt.Add(stall), e.clock.now)
 	}
 }
 
@@ -135,8 +135,8 @@ func (e *Engine) hasBacklog() bool {
 	return e.congestionMonitor.load.Last.QueueDelay > e.timing.GetRenewalInterval()
 }
 
-// isLate reports whether messages may have arrived that this node has not processed yet.
-func (e *Engine) isLate() bool {
+// mayHaveInputBacklog reports whether messages may have arrived that this node has not processed yet.
+func (e *Engine) mayHaveInputBacklog() bool {
 	return e.congestionMonitor.saturatedShare > 0.5 || e.hasBacklog() || e.healthMonitor.lastStallAt != 0 && e.clock.now.Sub(e.healthMonitor.lastStallAt) < e.timing.Period/2
 }
 
@@ -146,10 +146,10 @@ func (e *Engine) isCatchingUp() bool {
 }
 
 func (e *Engine) getLogWriteDelay() time.Duration {
-	if e.logWriter.logWriteStartedAt == 0 {
+	if e.logWriter.writeStartedAt == 0 {
 		return 0
 	}
-	return e.clock.now.Sub(e.logWriter.logWriteStartedAt)
+	return e.clock.now.Sub(e.logWriter.writeStartedAt)
 }
 
 // Drain prepares a planned stop: the node hands over its leaderships and stops asking for grants, while it keeps

@@ -58,18 +58,18 @@ func (e *Engine) getCheckpointBytes() int64 {
 
 func (e *Engine) receiveExhaustion(s *voterStream, exhausted message.Exhaustion) {
 	reported := capacity.Resource(exhausted)
-	s.exhaustedResource, s.isNearPause, e.capacity.lastExhaustionAt = reported&^capacity.NearPauseFlag, reported&capacity.NearPauseFlag != 0, e.clock.now
+	s.capacity.exhaustedResource, s.capacity.isNearPause, e.capacity.lastExhaustionAt = reported&^capacity.NearPauseFlag, reported&capacity.NearPauseFlag != 0, e.clock.now
 }
 
 func (e *Engine) isExhausted(s *voterStream) bool {
-	return s.exhaustedResource != capacity.None && e.clock.now.Sub(s.lastRequestAt) <= e.timing.Period
+	return s.capacity.exhaustedResource != capacity.None && e.clock.now.Sub(s.lastRequestAt) <= e.timing.Period
 }
 
 // areVotersNearPause reports whether further growth would pause over a third of the voters, and so the deletes too.
 func (r *replica) areVotersNearPause() bool {
 	voterCount := 0
 	for _, id := range r.getVoters() {
-		if holder := r.findSubscriber(id); holder != nil && holder.stream.isNearPause && r.engine.isExhausted(holder.stream) {
+		if holder := r.findSubscriber(id); holder != nil && holder.stream.capacity.isNearPause && r.engine.isExhausted(holder.stream) {
 			voterCount++
 		}
 	}
@@ -86,7 +86,7 @@ func (r *replica) isInPausedMinority() bool {
 	unpausedCount := 0
 	for _, id := range voters {
 		holder := r.findSubscriber(id)
-		if isPaused := holder != nil && holder.stream.isNearPause && holder.stream.peer.health.isFaulty(); id != e.self.id && !isPaused {
+		if isPaused := holder != nil && holder.stream.capacity.isNearPause && holder.stream.peer.health.isFaulty(); id != e.self.id && !isPaused {
 			unpausedCount++
 		}
 	}
@@ -110,7 +110,7 @@ func (r *replica) findExhaustedHolder() (exhausted *voterStream) {
 		if holderCount++; slices.Contains(voters, s.peer.id) {
 			voterCount++
 		}
-		if exhausted == nil || exhausted.exhaustedResource == capacity.IndexMemory { // The other resources refuse more.
+		if exhausted == nil || exhausted.capacity.exhaustedResource == capacity.IndexMemory { // The other resources refuse more.
 			exhausted = s
 		}
 	}
@@ -137,7 +137,7 @@ func (v *voter) limitGrowth(request *command.Request, records []storage.Record, 
 		request, maxGrowthBytes = &command.Request{Keys: request.Keys}, 0 // Without its operations, the id-keys of ONCE count too.
 	}
 	keyCount, valueBytes := request.GetGrowth(records, *outcome)
-	if keyCount <= 0 && (valueBytes <= maxGrowthBytes || s.exhaustedResource == capacity.IndexMemory) {
+	if keyCount <= 0 && (valueBytes <= maxGrowthBytes || s.capacity.exhaustedResource == capacity.IndexMemory) {
 		return
 	}
 	name := fmt.Sprint(s.peer.id)
@@ -145,6 +145,6 @@ func (v *voter) limitGrowth(request *command.Request, records []storage.Record, 
 		name = node.Name
 	}
 	e.counters.GrowthRefusalCount++
-	reason := fmt.Sprintf("the command would add data, but node %s is out of %v; deletes and overwrites are accepted", name, s.exhaustedResource)
+	reason := fmt.Sprintf("the command would add data, but node %s is out of %v; deletes and overwrites are accepted", name, s.capacity.exhaustedResource)
 	*outcome, *when = command.Outcome{Reply: command.EncodeOutOfCapacity(reason)}, rangelog.Schedule{}
 }

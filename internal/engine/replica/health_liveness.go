@@ -35,7 +35,7 @@ func (e *Engine) isTimely(p *peer) bool {
 // hasTimelyMajority reports whether a voter that answers late counts as failed. If most are late, the cause is more
 // likely this node, or a load that a failover would add to.
 func (e *Engine) hasTimelyMajority() bool {
-	return 2*e.leases.timelyVoterCount > e.leases.subscribedVoterCount && !e.isOverloadRecent() && !e.isLate()
+	return 2*e.leases.timelyVoterCount > e.leases.subscribedVoterCount && !e.isOverloadRecent() && !e.mayHaveInputBacklog()
 }
 
 func (e *Engine) detectLateVoters() {
@@ -87,7 +87,7 @@ func (e *Engine) getSilenceTimeout(p *peer) time.Duration {
 // silence than failure, because needless elections add to that load.
 func (e *Engine) getTimeoutBounds(p *peer) policy.TimeoutBounds {
 	bounds := policy.TimeoutBounds{Min: e.timing.GetSilenceTimeout(), Max: e.timing.GetMaxRoundTrip()}
-	if e.isLate() || e.isOverloadRecent() || e.isNeededForElections(p) {
+	if e.mayHaveInputBacklog() || e.isOverloadRecent() || e.isNeededForElections(p) {
 		bounds.Min = bounds.Max
 	}
 	if e.isOverloadRecent() {
@@ -112,7 +112,7 @@ func (e *Engine) renewLeases(stall time.Duration) {
 		if p.holderStream == nil {
 			continue
 		}
-		if p.subscribedRangeCount == 0 && e.clock.now > p.neededUntil && len(p.holderStream.Records) == 0 && !e.isFailedNeighbor(p) {
+		if p.subscribedRangeCount == 0 && e.clock.now > p.neededUntil && len(p.holderStream.state.Records) == 0 && !e.isFailedSameSitePeer(p) {
 			e.reopenHolderStream(p)
 			p.holderStream, p.isLive, p.EchoAt = nil, false, 0
 			continue

@@ -23,20 +23,20 @@ func (r *replica) failInvariant(format string, arguments ...any) {
 
 // checkInvariants runs before each view is published. Every check takes constant time.
 func (r *replica) checkInvariants() {
-	last := r.Log.GetLast()
+	last := r.state.Log.GetLast()
 	switch {
-	case !r.IsLoaded:
-	case r.Log.Base.Index > r.StoredIndex || r.StoredIndex > r.Visible.Index || r.Visible.Index > min(r.ReleasedIndex, last.Index):
+	case !r.state.IsLoaded:
+	case r.state.Log.Base.Index > r.state.StoredIndex || r.state.StoredIndex > r.state.Visible.Index || r.state.Visible.Index > min(r.state.ReleasedIndex, last.Index):
 		r.failInvariant("base index %d, storedIndex %d, visible index %d, releasedIndex %d and last index %d are out of order",
-			r.Log.Base.Index, r.StoredIndex, r.Visible.Index, r.ReleasedIndex, last.Index)
-	case r.Log.GetPosition(r.Visible.Index) != r.Visible:
-		r.failInvariant("the visible position %+v is not in the committed log", r.Visible)
-	case r.DurableIndex > r.StoredIndex:
-		r.failInvariant("durableIndex %d exceeds storedIndex %d", r.DurableIndex, r.StoredIndex)
-	case len(r.Intents) > 0 && r.IsResolved(r.Intents[0].Position):
-		r.failInvariant("the intent at %+v is resolved by the committed position %+v", r.Intents[0].Position, last)
-	case r.lease != nil && (last.IsBefore(r.MinLeasePosition) || !r.IsCopyInEpoch()):
-		r.failInvariant("there is a lease at the committed position %+v, before %+v or epoch %d", last, r.MinLeasePosition, r.Epoch)
+			r.state.Log.Base.Index, r.state.StoredIndex, r.state.Visible.Index, r.state.ReleasedIndex, last.Index)
+	case r.state.Log.GetPosition(r.state.Visible.Index) != r.state.Visible:
+		r.failInvariant("the visible position %+v is not in the committed log", r.state.Visible)
+	case r.state.DurableIndex > r.state.StoredIndex:
+		r.failInvariant("durableIndex %d exceeds storedIndex %d", r.state.DurableIndex, r.state.StoredIndex)
+	case len(r.state.Intents) > 0 && r.state.IsResolved(r.state.Intents[0].Position):
+		r.failInvariant("the intent at %+v is resolved by the committed position %+v", r.state.Intents[0].Position, last)
+	case r.lease != nil && (last.IsBefore(r.state.MinLeasePosition) || !r.state.IsCopyInEpoch()):
+		r.failInvariant("there is a lease at the committed position %+v, before %+v or epoch %d", last, r.state.MinLeasePosition, r.state.Epoch)
 	}
 }
 
@@ -50,7 +50,7 @@ func (v *voter) checkInvariants() {
 	case last.Term > hardState.Term:
 		r.failInvariant("the Raft log ends in term %d, above the current term %d", last.Term, hardState.Term)
 	case v.isStopped() || lineage.GetEpoch(v.log.Base.Term) != v.epoch:
-		r.failInvariant("a voter of epoch %d runs with the base %+v, in epoch %d with minEpoch %d", v.epoch, v.log.Base, r.Epoch, r.minEpoch)
+		r.failInvariant("a voter of epoch %d runs with the base %+v, in epoch %d with minEpoch %d", v.epoch, v.log.Base, r.state.Epoch, r.voterMetadata.minEpoch)
 	case v.leader != nil && last.Term != hardState.Term:
 		r.failInvariant("the log of the leader of term %d ends in term %d", hardState.Term, last.Term)
 	}

@@ -28,7 +28,7 @@ func TestFailedInvariantStopsReadsAtOnce(t *testing.T) {
 	holder := c.nodes[testVoterCount]
 	require.True(t, holder.canReadLocally())
 	r := holder.getReplica()
-	r.DurableIndex = r.StoredIndex + 1
+	r.state.DurableIndex = r.state.StoredIndex + 1
 	require.Panics(t, r.publishChanges)
 	require.True(t, holder.isStopped)
 	require.False(t, holder.canReadLocally())

@@ -55,7 +55,7 @@ type proposedBatch struct {
 
 // leaderState is the node-level state of the leader role.
 type leaderState struct {
-	leaderCount    int
+	rangeCount     int
 	admission      policy.Admission[pacedWrite]
 	proposalBytes  int64 // Of queued proposals, and of proposed entries that are not released.
 	lastTransferAt clock.Instant
@@ -70,7 +70,7 @@ func (v *voter) startLeading() {
 	if v.leader.lastArrivalTime = v.findLastArrivalTime(); v.leader.lastArrivalTime == 0 {
 		v.leader.untimedIndex = v.log.Base.Index
 	}
-	e.leadership.leaderCount++
+	e.leadership.rangeCount++
 	v.replica.isLeader.Store(true)
 	v.mergeDeadlines()
 	v.dropProposals(func(p *proposal) bool { return !v.admitProposal(p) })
@@ -81,8 +81,8 @@ func (v *voter) startLeading() {
 // Raft assumes that every follower has the whole log, and would need a round trip to learn otherwise.
 func (v *voter) rewindFollowers() {
 	v.visitFollowers(func(p *peer, progress consensus.Progress) {
-		index := v.replica.ReleasedIndex
-		for _, report := range v.candidacyReports {
+		index := v.replica.state.ReleasedIndex
+		for _, report := range v.election.candidacy.reports {
 			if report.from == p {
 				index = min(index, report.last.Index)
 			}
@@ -100,7 +100,7 @@ func (v *voter) stopLeading() {
 		v.releaseProposedBytes(^uint64(0))
 		v.discardAdmittedBatches()
 		v.leader = nil
-		v.replica.engine.leadership.leaderCount--
+		v.replica.engine.leadership.rangeCount--
 		v.replica.isLeader.Store(false)
 	}
 }
@@ -198,7 +198,7 @@ func (e *Engine) getHeartbeatInterval() time.Duration {
 
 func (v *voter) runLeaderTick() (isActive bool) {
 	r, e, l := v.replica, v.replica.engine, v.leader
-	v.releaseProposedBytes(r.ReleasedIndex)
+	v.releaseProposedBytes(r.state.ReleasedIndex)
 	if len(l.unreleased) > 0 && e.clock.now.Sub(l.unreleased[0].proposedAt) > e.timing.Period*3/8 {
 		e.slowNode.lastLateReleaseAt = e.clock.now
 	}
@@ -245,7 +245,7 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 		return reported
 	}
 	ownHealth := getHealth(e.self.id, v.getHealth())
-	if ownHealth == e.healthMonitor.health && v.hasCurrentCopy() && e.isImpairmentCommon() {
+	if ownHealth == e.healthMonitor.level && v.hasCurrentCopy() && e.isImpairmentCommon() {
 		return true // The successor would be as slow, and elections add load.
 	}
 	best, bestHealth, fallback := e.self, ownHealth, e.self
@@ -286,5 +286,5 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 		v.leader.pausedUntil, e.leadership.lastTransferAt = e.clock.now.Add(best.roundTrip.GetEstimate()+min(e.timing.GetSilenceTimeout(), maxTransferSlack)), e.clock.now
 		v.sendDirectMessage(best, &consensus.Message{Type: consensus.TimeoutNow})
 	}
-	return isPending || ownHealth > e.healthMonitor.health
+	return isPending || ownHealth > e.healthMonitor.level
 }

@@ -44,7 +44,7 @@ func (v *voter) assignTicket(p *proposal) bool {
 		queueFactor = lowPriorityShare
 	}
 	queueIndex := slices.Index(command.PriorityOrder[:], p.request.Priority)
-	if e.options.PolicyOverride.ApplyToChoice(e.leadership.admission.IsFull(queueIndex, queueFactor)) || !e.leadership.admission.HasRoomForSize(e.clock.now, len(p.Payload)) {
+	if e.options.PolicyOverride.ApplyToChoice(e.leadership.admission.IsFull(queueIndex, queueFactor)) || !e.leadership.admission.HasCapacityForSize(e.clock.now, len(p.Payload)) {
 		return false
 	}
 	e.leadership.admission.IssueTicket(e.clock.now, &p.ticket, pacedWrite{v, p}, queueIndex, len(p.Payload))

@@ -38,9 +38,9 @@ type proposal struct {
 	loadedSeals rangelog.Seals
 	recordBytes int64
 	isLoading   bool
-	// excess is by how many bytes the entry exceeded the request at its last evaluation.
-	excess         int
-	excessPriority policy.ExcessPriority
+	// entryExpansionBytes is by how many bytes the entry exceeded the request at its last evaluation.
+	entryExpansionBytes int
+	expansionPriority   policy.ExpansionPriority
 	// isRefused marks an accepted proposal whose records have no room, and isDropped one that has left the queue.
 	isRefused, isDropped bool
 }
@@ -160,8 +160,8 @@ func (v *voter) processProposals() {
 			}
 			return true
 		})
-	} else if v.leaderPeer == nil && v.candidate != nil {
-		v.copyProposals(v.candidate)
+	} else if v.leaderPeer == nil && v.election.candidate != nil {
+		v.copyProposals(v.election.candidate)
 	}
 	if !v.canPropose() || v.replica.engine.isLogBacklogFull() || v.awaitBatch() {
 		return
@@ -202,7 +202,7 @@ func (v *voter) processProposals() {
 		}
 		batch = append(batch, next)
 		offsets.Request = max(offsets.Request, p.ticket.Offset)
-		e.leadership.admission.AdmitExcess(e.clock.now, p.getExcess(next), &offsets)
+		e.leadership.admission.AdmitExpansion(e.clock.now, p.getExpansion(next), &offsets)
 		return true
 	})
 	if len(batch) > 0 {

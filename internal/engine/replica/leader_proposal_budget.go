@@ -34,28 +34,28 @@ func (e *Engine) retainRecords(p *proposal, records []storage.Record) {
 	e.leadership.proposalBytes += p.recordBytes
 }
 
-func (p *proposal) getExcess(entry *rangelog.Entry) int { return len(entry.Data) - len(p.Payload) }
+func (p *proposal) getExpansion(entry *rangelog.Entry) int { return len(entry.Data) - len(p.Payload) }
 
-func (e *Engine) hasRoomForExcess(p *proposal) bool {
-	return e.leadership.admission.HasRoomForExcess(e.clock.now, p.excess, p.excessPriority)
+func (e *Engine) hasCapacityForExpansion(p *proposal) bool {
+	return e.leadership.admission.HasCapacityForExpansion(e.clock.now, p.entryExpansionBytes, p.expansionPriority)
 }
 
-// buildEntry returns the entry of an accepted proposal, or nil while its excess waits for room, and the work that it took.
+// buildEntry returns the entry of an accepted proposal, or nil while its expansion waits for room, and the work that it took.
 // A refusal is an entry too, because only the log can refuse every copy of a request.
 func (v *voter) buildEntry(p *proposal, batch []*rangelog.Entry, lead time.Duration) (_ *rangelog.Entry, work int, _ error) {
 	e := v.replica.engine
-	if !p.isRefused && e.hasRoomForExcess(p) {
+	if !p.isRefused && e.hasCapacityForExpansion(p) {
 		next, err := v.evaluateProposal(p, batch, lead)
 		if err != nil {
 			return nil, 0, err
 		}
-		work, p.excess = len(next.Data)+keyWork*len(p.request.Keys), p.getExcess(next)
-		p.excessPriority = policy.GetExcessPriority(p.excess, len(next.Writes) > 0, p.request.Priority != command.UnpipelinedPriority)
-		if e.hasRoomForExcess(p) {
+		work, p.entryExpansionBytes = len(next.Data)+keyWork*len(p.request.Keys), p.getExpansion(next)
+		p.expansionPriority = policy.GetExpansionPriority(p.entryExpansionBytes, len(next.Writes) > 0, p.request.Priority != command.UnpipelinedPriority)
+		if e.hasCapacityForExpansion(p) {
 			return next, work, nil
 		}
 	}
-	if !p.isRefused && e.clock.now.Sub(max(p.receivedAt, v.leader.electedAt)) <= e.leadership.admission.GetMaxExcessDelay(p.excess) {
+	if !p.isRefused && e.clock.now.Sub(max(p.receivedAt, v.leader.electedAt)) <= e.leadership.admission.GetMaxExpansionDelay(p.entryExpansionBytes) {
 		return nil, work, nil
 	}
 	refusal, err := rangelog.DecodeEntry(v.getNextPosition(batch), rangelog.EncodeCommand(p.RequestID, rangelog.Schedule{}, replyLeaderOverloaded, nil))

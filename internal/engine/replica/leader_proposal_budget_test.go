@@ -51,7 +51,7 @@ func TestSmallCommandsOnALargeValueStayWithinTheMemoryLimit(t *testing.T) {
 				for _, p := range n.getVoter().proposals {
 					size += command.GetValueSize(p.records)
 				}
-				for _, pending := range n.getVoter().log.GetEntriesAfter(n.getReplica().Visible.Index) {
+				for _, pending := range n.getVoter().log.GetEntriesAfter(n.getReplica().state.Visible.Index) {
 					size += len(pending.Data)
 				}
 				require.Less(t, size, memoryBytes/4, text)

@@ -22,10 +22,10 @@ func (r *replica) requestMembershipCheck() {
 // proposeMembershipChange proposes the next change of the roster or the voter set, once the previous one is released.
 func (v *voter) proposeMembershipChange() {
 	r, e, l := v.replica, v.replica.engine, v.leader
-	if !r.IsLoaded || min(r.ReleasedIndex, r.Log.GetLastIndex(), v.appliedIndex) < l.changeIndex || e.tickBudget.rosterChanges <= 0 {
+	if !r.state.IsLoaded || min(r.state.ReleasedIndex, r.state.Log.GetLastIndex(), v.appliedIndex) < l.changeIndex || e.tickBudget.rosterChanges <= 0 {
 		return
 	}
-	current := r.GetCommittedMembership()
+	current := r.state.GetCommittedMembership()
 	changes, configured := v.listRosterChanges(current), e.cluster.GetVoters(r.id)
 	switch {
 	case len(changes) > 0 || current.RemovedVoter != 0:
@@ -47,7 +47,7 @@ func (v *voter) listRosterChanges(current *rangelog.Membership) (changes []range
 	r, e := v.replica, v.replica.engine
 	for index := range r.subscribers {
 		holder := &r.subscribers[index]
-		admitted := rangelog.Member{Node: holder.node, Process: holder.stream.Grantee.Process, GrantDuration: holder.stream.grantDuration}
+		admitted := rangelog.Member{Node: holder.node, Process: holder.stream.state.Grantee.Process, GrantDuration: holder.stream.grantDuration}
 		existing := current.FindMember(holder.node)
 		needsLongerGrant := !holder.stream.hasLease && admitted.GrantDuration > existing.GrantDuration
 		if existing.Process == admitted.Process && e.isOverloadRecent() && !needsLongerGrant {
@@ -156,7 +156,7 @@ func (v *voter) proposeVoterChange(current, configured []topology.NodeID) bool {
 func (v *voter) isAwaitingAddition() bool {
 	r, self := v.replica, v.replica.engine.self.id
 	return !slices.Contains(v.appliedVoters, self) && !slices.Contains(v.log.LatestVoters, self) && !slices.Contains(r.getVoters(), self) &&
-		slices.Contains(r.engine.cluster.GetVoters(r.id), self) && r.GetCommittedMembership().RemovedVoter != self
+		slices.Contains(r.engine.cluster.GetVoters(r.id), self) && r.state.GetCommittedMembership().RemovedVoter != self
 }
 
 // pendingAddition keeps the role of a voter that a configuration has named and a later one omits. A leader may have appended its
@@ -172,11 +172,11 @@ type pendingAddition struct {
 // A recovering voter may get no lease, and must have reached a leader for that long instead.
 func (v *voter) awaitLateAddition() bool {
 	r, e := v.replica, v.replica.engine
-	if v.wasAdded || v.log.Base.Index == 0 || v.isStopped() {
+	if v.addition.wasAdded || v.log.Base.Index == 0 || v.isStopped() {
 		return false
 	}
-	if v.roleEndsAt == 0 || v.raft != nil && !r.hasCurrentLease() || v.raft == nil && r.getWriteTarget() == nil {
-		v.roleEndsAt = e.clock.now.Add(2 * e.timing.Period)
+	if v.addition.roleEndsAt == 0 || v.raft != nil && !r.hasCurrentLease() || v.raft == nil && r.getWriteTarget() == nil {
+		v.addition.roleEndsAt = e.clock.now.Add(2 * e.timing.Period)
 	}
-	return e.clock.now < v.roleEndsAt
+	return e.clock.now < v.addition.roleEndsAt
 }

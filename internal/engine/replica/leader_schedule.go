@@ -78,7 +78,7 @@ func (e *Engine) updateLead() {
 		lead = max(lead, e.grants.maxHolderRoundTrip*3/2+e.getBatchingDelay())
 	}
 	if !e.visibility.Load().LeadCoversExpiry {
-		lead = min(lead+e.getSurgeMargin(), e.timing.GetMaxLead())
+		lead = min(lead+e.getOverloadLeadMargin(), e.timing.GetMaxLead())
 	}
 	// A batch is proposed half a flush interval before its lead begins.
 	e.scheduler.lead = max(min(lead, maxAnswerableLead)-e.flushInterval/2, 0) + time.Millisecond
@@ -154,7 +154,7 @@ func (v *voter) getBatchLead() time.Duration {
 // findLastVisibleAt returns the latest time that earlier leaders, whose lead may be longer, have scheduled.
 func (v *voter) findLastVisibleAt() (visibleAt int64) {
 	for _, pending := range slices.Backward(v.log.Entries) {
-		if pending.Index <= v.replica.Visible.Index {
+		if pending.Index <= v.replica.state.Visible.Index {
 			break
 		}
 		visibleAt = max(visibleAt, pending.VisibleAt)
@@ -215,9 +215,9 @@ func (e *Engine) recordRecentKeys(keys [][]byte) (isRecent bool) {
 // sampleLead measures how long scheduled entries took to be committed here and released by half of the voters.
 func (r *replica) sampleLead() {
 	e := r.engine
-	readyIndex := min(r.ReleasedIndex, r.Log.GetLastIndex())
-	for r.sampledIndex = max(r.sampledIndex, r.Visible.Index); r.sampledIndex < readyIndex; r.sampledIndex++ {
-		ready := r.Log.GetEntry(r.sampledIndex + 1)
+	readyIndex := min(r.state.ReleasedIndex, r.state.Log.GetLastIndex())
+	for r.sampledIndex = max(r.sampledIndex, r.state.Visible.Index); r.sampledIndex < readyIndex; r.sampledIndex++ {
+		ready := r.state.Log.GetEntry(r.sampledIndex + 1)
 		if !r.promises.IsShowable(ready) {
 			return
 		}

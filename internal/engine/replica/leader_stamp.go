@@ -16,13 +16,13 @@ func (v *voter) encodeEntry(p *proposal, when rangelog.Schedule, outcome command
 	}
 	stamp, isInexact := v.assignStamp(when), when.VisibleAt <= e.clock.expiryTime.Latest && !e.canStampExactly()
 	if when.VisibleAt != 0 && (e.visibility.Load().hasUnscheduledKey(p.request.Keys) || e.needsIntentLead(p.request)) {
-		// Reads skip a schedule by their own clocks, and never a stamp, which therefore carries the wait for a sealed deadline or an intent.
+		// Reads skip a schedule by their own clocks, and never a stamp, which therefore carries the wait for a sealed expiration time or an intent.
 		stamp.MaxWait, when = max(stamp.MaxWait, when.MaxWait), rangelog.Schedule{}
 	}
 	if stamp.VisibleAt == when.VisibleAt {
 		stamp = rangelog.Schedule{}
 	}
-	return rangelog.AppendStamp(rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes), stamp, isInexact, p.request.User, outcome.DeadlineEffects)
+	return rangelog.AppendStamp(rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes), stamp, isInexact, p.request.User, outcome.ExpirationEffects)
 }
 
 // assignStamp returns the timestamp of the next entry that has writes.
@@ -32,7 +32,7 @@ func (v *voter) encodeEntry(p *proposal, when rangelog.Schedule, outcome command
 func (v *voter) assignStamp(when rangelog.Schedule) rangelog.Schedule {
 	e, l := v.replica.engine, v.leader
 	stamp := rangelog.Schedule{VisibleAt: when.VisibleAt}
-	if when.VisibleAt <= e.clock.expiryTime.Latest { // Zero, or a sealed deadline that may have passed.
+	if when.VisibleAt <= e.clock.expiryTime.Latest { // Zero, or a sealed expiration time that may have passed.
 		stamp = e.chooseStamp()
 		stamp.VisibleAt = max(stamp.VisibleAt, when.VisibleAt)
 	}

@@ -29,7 +29,7 @@ func (r *replica) findVoterSubscription(p *peer) *voterSubscription {
 
 func (r *replica) setCover(p *peer, isCovering bool, base uint64) {
 	if l := r.findVoterSubscription(p); l != nil {
-		l.ReplaceCover(isCovering, base, r.lease, r.Log.GetLastIndex())
+		l.ReplaceCover(isCovering, base, r.lease, r.state.Log.GetLastIndex())
 		r.raiseReleasedIndex(base)
 		r.invalidateLease()
 		r.engine.unsweptCount = len(r.engine.replicaList)
@@ -52,8 +52,8 @@ func (r *replica) isUsableVoter(p *peer) bool { return r.isCoveredBy(p) && p.hea
 func (r *replica) buildQuorum() (q lease.Quorum) {
 	e := r.engine
 	r.isAwaitingLog = true
-	if r.install == nil {
-		q, r.isAwaitingLog = lease.SelectQuorum(&r.ReplicaState, e.self.id, e.processID, func(id topology.NodeID) *lease.Cover {
+	if r.follower.install == nil {
+		q, r.isAwaitingLog = lease.SelectQuorum(&r.state, e.self.id, e.processID, func(id topology.NodeID) *lease.Cover {
 			if l := r.findVoterSubscription(e.peers[id]); l != nil {
 				return &l.Cover
 			}

@@ -10,12 +10,12 @@ import (
 
 // acknowledger is the node-level state of the acknowledgements (rule R3).
 type acknowledger struct {
-	// unacknowledged is the range of the last intents in the current message, the earliest of which has unacknowledgedSchedule.
-	unacknowledged         *replica
-	unacknowledgedSchedule rangelog.Schedule
+	// pendingReplica is the range of the last intents in the current message, the earliest of which has pendingSchedule.
+	pendingReplica  *replica
+	pendingSchedule rangelog.Schedule
 
-	acknowledgementDeadline sendDeadline
-	isAcknowledgementDue    bool // In the current flush.
+	flushDueAt flushTime
+	isDue      bool // In the current flush.
 }
 
 // acknowledgeIntent notes that this holder knows of announced and of every earlier entry in its log. It reports false if it
@@ -24,14 +24,14 @@ type acknowledger struct {
 // A voter does so for an intent that only other followers have sent: the leader may have failed before its append
 // arrived here, and then this voter could not join the others' release.
 func (r *replica) acknowledgeIntent(from *peer, announced *rangelog.Intent) bool {
-	e, isNew := r.engine, r.Acknowledged.IsBefore(announced.Position)
+	e, isNew := r.engine, r.state.Acknowledged.IsBefore(announced.Position)
 	if !isNew && r.acknowledgementHeldAt == 0 {
 		return true
 	}
 	if isNew {
-		r.Acknowledged = announced.Position
+		r.state.Acknowledged = announced.Position
 	}
-	if announced.VisibleAt != 0 && r.source == e.self && from != e.self && from != r.leaderHint && !r.IsResolved(announced.Position) {
+	if announced.VisibleAt != 0 && r.follower.source == e.self && from != e.self && from != r.leaderHint && !r.state.IsResolved(announced.Position) {
 		if r.acknowledgementHeldAt == 0 {
 			r.acknowledgementHeldAt = e.clock.now
 		}
@@ -45,7 +45,7 @@ func (r *replica) acknowledgeIntent(from *peer, announced *rangelog.Intent) bool
 // releaseAcknowledgementIfDue reports whether the acknowledgement is still held back.
 func (r *replica) releaseAcknowledgementIfDue() (isHeld bool) {
 	e := r.engine
-	if r.acknowledgementHeldAt != 0 && (r.IsResolved(r.Acknowledged) || e.clock.now.Sub(r.acknowledgementHeldAt) > e.timing.GetMaxRoundTrip()) {
+	if r.acknowledgementHeldAt != 0 && (r.state.IsResolved(r.state.Acknowledged) || e.clock.now.Sub(r.acknowledgementHeldAt) > e.timing.GetMaxRoundTrip()) {
 		r.queueAcknowledgement(rangelog.Schedule{})
 		e.writeAcknowledgement()
 	}
@@ -54,31 +54,31 @@ func (r *replica) releaseAcknowledgementIfDue() (isHeld bool) {
 
 func (r *replica) queueAcknowledgement(when rangelog.Schedule) {
 	r.acknowledgementHeldAt = 0
-	if e := r.engine; e.leases.unacknowledged != r {
+	if e := r.engine; e.leases.acknowledger.pendingReplica != r {
 		e.writeAcknowledgement()
-		e.leases.unacknowledged, e.leases.unacknowledgedSchedule = r, when
-	} else if when.VisibleAt < e.leases.unacknowledgedSchedule.VisibleAt {
-		e.leases.unacknowledgedSchedule = when
+		e.leases.acknowledger.pendingReplica, e.leases.acknowledger.pendingSchedule = r, when
+	} else if when.VisibleAt < e.leases.acknowledger.pendingSchedule.VisibleAt {
+		e.leases.acknowledger.pendingSchedule = when
 	}
 }
 
 // writeAcknowledgement tells the voters once of consecutive intents of a range.
 func (e *Engine) writeAcknowledgement() {
-	r := e.leases.unacknowledged
+	r := e.leases.acknowledger.pendingReplica
 	if r == nil {
 		return
 	}
-	e.leases.unacknowledged = nil
+	e.leases.acknowledger.pendingReplica = nil
 	var scratch [32]byte
-	record := message.Acknowledge(r.Acknowledged).AppendTo(scratch[:0], r.id)
+	record := message.Acknowledge(r.state.Acknowledged).AppendTo(scratch[:0], r.id)
 	for index := range r.voterSubscriptions {
 		p := r.voterSubscriptions[index].peer
-		p.holderStream.Records = append(p.holderStream.Records, record...)
-		arrivalAt := e.getArrivalDeadline(e.leases.unacknowledgedSchedule, acknowledgementShare, p.maxHolderRoundTrip)
+		p.holderStream.state.Records = append(p.holderStream.state.Records, record...)
+		arrivalAt := e.getRequiredArrivalTime(e.leases.acknowledger.pendingSchedule, acknowledgementShare, p.maxHolderRoundTrip)
 		// The farthest holders determine the lead, so they do not wait for the flush interval. The leader's release is needed last.
-		if e.leases.unacknowledgedSchedule.VisibleAt != 0 && r.voter == nil && p != r.leaderHint && e.clock.now.Add(p.roundTrip.GetEstimate()/2+e.flushInterval) > arrivalAt {
+		if e.leases.acknowledger.pendingSchedule.VisibleAt != 0 && r.voter == nil && p != r.leaderHint && e.clock.now.Add(p.roundTrip.GetEstimate()/2+e.flushInterval) > arrivalAt {
 			e.nextFlushAt = min(e.nextFlushAt, e.clock.now)
 		}
-		e.requireArrival(&e.leases.acknowledgementDeadline, arrivalAt, p.roundTrip.GetEstimate())
+		e.requireArrival(&e.leases.acknowledger.flushDueAt, arrivalAt, p.roundTrip.GetEstimate())
 	}
 }

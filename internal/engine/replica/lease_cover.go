@@ -15,26 +15,26 @@ func (v *voter) coverSubscriber(holder *subscriber) {
 		r.writeWitnessBlockage(s)
 		return
 	}
-	base, entries := lease.BuildCover(&r.ReplicaState, &v.log.Log)
+	base, entries := lease.BuildCover(&r.state, &v.log.Log)
 	holder.isPrefixVerified = holder.isPrefixVerified || v.containsHolderPosition(holder.report.Position)
 	if !holder.isPrefixVerified {
 		holder.isCopyChecked, r.hasUncheckedCopy = false, true
 	}
-	r.writePromise(s, base, message.Cover{Base: base, Epoch: v.epoch, IsPrefixVerified: holder.isPrefixVerified, Ballot: r.ancestry.GetBallot()})
+	r.writePromise(s, base, message.Cover{Base: base, Epoch: v.epoch, IsPrefixVerified: holder.isPrefixVerified, Ballot: r.epochs.ancestry.GetBallot()})
 	for _, announced := range entries {
-		s.Records = message.AppendIntent(s.Records, r.id, announced, s.Grantee.Node, s.Grantee.Process)
+		s.state.Records = message.AppendIntent(s.state.Records, r.id, announced, s.state.Grantee.Node, s.state.Grantee.Process)
 	}
 	if v.leaderPeer != nil {
-		r.writeVoterRecord(s, message.Leader{Term: v.roleTerm, Node: v.leaderPeer.id})
+		r.writeVoterRecord(s, message.Leader{Term: v.election.roleTerm, Node: v.leaderPeer.id})
 	}
 }
 
 func (v *voter) getReleasedIndex() uint64 {
-	return lease.GetWatermark(&v.replica.ReplicaState, &v.log.Log)
+	return lease.GetWatermark(&v.replica.state, &v.log.Log)
 }
 
 func (v *voter) getReleasedTerm() uint64 {
-	return lease.GetWatermarkTerm(&v.replica.ReplicaState, &v.log.Log)
+	return lease.GetWatermarkTerm(&v.replica.state, &v.log.Log)
 }
 
 func (v *voter) coverSubscribers() {
@@ -57,7 +57,7 @@ func (v *voter) announceEntry(announced *rangelog.Entry) {
 	}
 	for index := range r.subscribers {
 		s := r.subscribers[index].stream
-		s.Records = message.AppendIntent(s.Records, r.id, announced, s.Grantee.Node, s.Grantee.Process)
+		s.state.Records = message.AppendIntent(s.state.Records, r.id, announced, s.state.Grantee.Node, s.state.Grantee.Process)
 	}
 	r.broadcastBytes(nil, isUrgent)
 }

@@ -21,8 +21,8 @@ const (
 	releaseShare = 1.3
 )
 
-// getArrivalDeadline returns the local time that is share of maxRoundTrip after the proposal, or now if that is unknown.
-func (e *Engine) getArrivalDeadline(s rangelog.Schedule, share float64, maxRoundTrip time.Duration) clock.Instant {
+// getRequiredArrivalTime returns the local time that is share of maxRoundTrip after the proposal, or now if that is unknown.
+func (e *Engine) getRequiredArrivalTime(s rangelog.Schedule, share float64, maxRoundTrip time.Duration) clock.Instant {
 	if s.VisibleAt == 0 || !e.clock.wall.IsBounded() {
 		return e.clock.now
 	}
@@ -30,28 +30,28 @@ func (e *Engine) getArrivalDeadline(s rangelog.Schedule, share float64, maxRound
 	return e.clock.now.Add(time.Duration(share*float64(min(maxRoundTrip, s.MaxWait*4/5))) - age)
 }
 
-// sendDeadline is when an outbox must be sent. It is zero if the contents can wait for the next renewal.
-type sendDeadline clock.Instant
+// flushTime is when an outbox must be sent. It is zero if the contents can wait for the next renewal.
+type flushTime clock.Instant
 
 // requireArrival makes the outbox reach its peer by arrivalAt, or as soon as possible.
-func (e *Engine) requireArrival(deadline *sendDeadline, arrivalAt clock.Instant, roundTrip time.Duration) {
+func (e *Engine) requireArrival(dueAt *flushTime, arrivalAt clock.Instant, roundTrip time.Duration) {
 	sendAt := max(arrivalAt.Add(-roundTrip/2), e.clock.now)
-	if *deadline == 0 || sendAt < clock.Instant(*deadline) {
-		*deadline, e.flushDueAt = sendDeadline(sendAt), min(e.flushDueAt, sendAt)
+	if *dueAt == 0 || sendAt < clock.Instant(*dueAt) {
+		*dueAt, e.flushDueAt = flushTime(sendAt), min(e.flushDueAt, sendAt)
 	}
 }
 
 // requestFlush schedules the next flush as soon as possible.
 func (e *Engine) requestFlush() { e.flushDueAt = min(e.flushDueAt, e.clock.now) }
 
-// takeDeadline reports whether the current flush sends an outbox, and otherwise schedules the one that does.
-func (e *Engine) takeDeadline(deadline *sendDeadline, isSentAnyway bool) bool {
-	if sendAt := clock.Instant(*deadline); !isSentAnyway && (sendAt == 0 || sendAt >= e.nextFlushAt) {
+// takeFlushTime reports whether the current flush sends an outbox, and otherwise schedules the one that does.
+func (e *Engine) takeFlushTime(dueAt *flushTime, isSentAnyway bool) bool {
+	if sendAt := clock.Instant(*dueAt); !isSentAnyway && (sendAt == 0 || sendAt >= e.nextFlushAt) {
 		if sendAt != 0 {
 			e.flushDueAt = min(e.flushDueAt, sendAt)
 		}
 		return false
 	}
-	*deadline = 0
+	*dueAt = 0
 	return true
 }

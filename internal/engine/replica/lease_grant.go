@@ -65,15 +65,15 @@ func (e *Engine) detectLapsedHolders(stall time.Duration) {
 		if e.clock.now.Sub(s.lastRequestAt) > e.timing.GetSilenceTimeout() {
 			p.backoff.RecordSilence()
 		}
-		if s.followCount > 0 {
+		if s.feed.followCount > 0 {
 			e.grants.followerCount++
-			e.grants.feedLoad += float64(s.followCount) / float64(s.subscriptionCount)
+			e.grants.feedLoad += float64(s.feed.followCount) / float64(s.subscriptionCount)
 		}
 		if !s.isGranted {
 			continue
 		}
 		holderCount++
-		age := e.clock.now.Sub(s.Grantee.GetLastGrantTime())
+		age := e.clock.now.Sub(s.state.Grantee.GetLastGrantTime())
 		if age > e.timing.GetMaxRoundTrip() {
 			lapsed = append(lapsed, s)
 			continue
@@ -84,7 +84,7 @@ func (e *Engine) detectLapsedHolders(stall time.Duration) {
 		e.grants.maxHolderRoundTrip = max(e.grants.maxHolderRoundTrip, s.roundTrip)
 	}
 	// A lapse causes no backoff when most are silent at once, or when the cluster is overloaded.
-	if 2*renewedCount <= holderCount || e.congestionMonitor.congestion == policy.GeneralCongestion {
+	if 2*renewedCount <= holderCount || e.congestionMonitor.status == policy.GeneralCongestion {
 		e.grants.lastGeneralFaultAt = e.clock.now
 	}
 	for _, s := range lapsed {
@@ -107,7 +107,7 @@ func (e *Engine) detectLapsedHolders(stall time.Duration) {
 
 // isSuperseded reports whether the node has left the cluster, or runs another process by now.
 func (e *Engine) isSuperseded(node topology.NodeID, process rangelog.ProcessID) bool {
-	if p := e.peers[node]; p != nil && p.voterStream != nil && p.voterStream.Grantee.Process != process {
+	if p := e.peers[node]; p != nil && p.voterStream != nil && p.voterStream.state.Grantee.Process != process {
 		return true
 	}
 	return e.cluster.GetNode(node) == nil

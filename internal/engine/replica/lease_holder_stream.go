@@ -14,9 +14,9 @@ import (
 
 // holderStream is the holder's end of a lease stream.
 type holderStream struct {
-	lease.Stream
-	rankEncoding
-	settingsExchange
+	state           lease.Stream
+	ranks           rankEncoding
+	settings        settingsExchange
 	confirmedAt     clock.Instant // The latest echo at which the voter had no newer settings.
 	verifiedAt      clock.Instant // The latest such echo with verified settings.
 	unverifiedSince clock.Instant // Zero if the last reply had verified settings.
@@ -25,7 +25,7 @@ type holderStream struct {
 	confirmationAge                       time.Duration
 	hasConfirmationAge, isReplyUnverified bool
 
-	deadline      sendDeadline
+	flushDueAt    flushTime
 	needsRenewal  bool
 	voterSentAt   clock.Instant // Echoed, so that the voter knows that the holder keeps up.
 	pauseDetector clock.PauseDetector
@@ -33,7 +33,7 @@ type holderStream struct {
 	promiseTime rangelog.Schedule // Of the next Cover or Release.
 
 	feedOffset uint64 // Confirmed, which reopens the voter's window.
-	// feedCompleteAt is a local time by which the voter had committed no entry that it has not delivered.
+	// completeAt is a local time by which the voter had committed no entry that it has not delivered.
 	feedCompleteAt clock.Instant
 
 	snapshotSequence uint64 // The last snapshot chunk received.
@@ -53,25 +53,25 @@ type holderState struct {
 	lastPeerChangeAt                       clock.Instant
 	subscribedVoterCount, timelyVoterCount int
 	stalledVoterCount                      int // Of the timely ones, without this node.
-	acknowledger
-	confirmationState
-	leaseScratch []byte
+	acknowledger                           acknowledger
+	confirmation                           confirmationState
+	scratch                                []byte
 }
 
 // openHolderStream starts to request leases from p. The peer counts as live until it had time to answer.
 func (e *Engine) openHolderStream(p *peer) {
 	if p.holderStream == nil {
-		p.holderStream = &holderStream{Stream: lease.NewStream(e.options.Random.Uint64()), needsRenewal: true}
+		p.holderStream = &holderStream{state: lease.NewStream(e.options.Random.Uint64()), needsRenewal: true}
 		p.isLive, p.lastReplyAt, p.stableSince = true, e.clock.now.Add(e.timing.GetMaxGrantDuration()), e.clock.now
 		e.requestFlush()
 	}
 }
 
 func (e *Engine) reopenHolderStream(p *peer) {
-	if install := p.holderStream.install; install != nil && install.replica.install == install {
+	if install := p.holderStream.install; install != nil && install.replica.follower.install == install {
 		install.replica.abortInstall()
 	}
-	p.holderStream = &holderStream{Stream: lease.NewStream(e.options.Random.Uint64()), needsRenewal: true}
+	p.holderStream = &holderStream{state: lease.NewStream(e.options.Random.Uint64()), needsRenewal: true}
 	e.requestFlush()
 	for index := 0; index < len(e.replicaList) && p.subscribedRangeCount > 0; index++ {
 		e.replicaList[index].resubscribe(p)
@@ -80,25 +80,25 @@ func (e *Engine) reopenHolderStream(p *peer) {
 
 // writeHolderRecord appends a record about r to the stream to voter p.
 func (r *replica) writeHolderRecord(p *peer, record message.Record) {
-	p.holderStream.Records = record.AppendTo(p.holderStream.Records, r.id)
-	r.engine.requireArrival(&p.holderStream.deadline, 0, 0)
+	p.holderStream.state.Records = record.AppendTo(p.holderStream.state.Records, r.id)
+	r.engine.requireArrival(&p.holderStream.flushDueAt, 0, 0)
 }
 
 func (e *Engine) sendLeaseRequest(p *peer) {
 	s := p.holderStream
-	if !s.needsRenewal && len(s.Records) == 0 {
+	if !s.needsRenewal && len(s.state.Records) == 0 {
 		return
 	}
-	sequence, records := s.TakeMessage()
+	sequence, records := s.state.TakeMessage()
 	e.keepConnected(p, sequence, transport.RequestChannel)
-	request := message.LeaseRequest{Token: s.GetToken(), Sequence: sequence, SentAt: e.clock.now, ConfirmedAt: s.voterSentAt}
+	request := message.LeaseRequest{Token: s.state.GetToken(), Sequence: sequence, SentAt: e.clock.now, ConfirmedAt: s.voterSentAt}
 	if sequence == 1 {
 		request.Process = e.processID
 	}
 	payload := request.AppendTo(e.getLeaseBuffer(p))
 	if s.needsRenewal {
-		if payload = s.appendTimestamp(payload, e.settings); s.voterSentAt != 0 {
-			payload = e.appendAttestations(s.appendChunk(payload, e.settings))
+		if payload = s.settings.appendTimestamp(payload, e.settings); s.voterSentAt != 0 {
+			payload = e.appendAttestations(s.settings.appendChunk(payload, e.settings))
 		}
 		payload = e.buildLoadReport(p).AppendTo(e.buildHolderReport(p).AppendTo(payload))
 		payload = message.Pauses{Level: uint8(e.slowNode.pauses.Level), Total: e.slowNode.pauses.Total}.AppendTo(payload)
@@ -112,7 +112,7 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 func (e *Engine) buildHolderReport(p *peer) message.HolderReport {
 	s := p.holderStream
 	report := message.HolderReport{
-		RankIncrease: s.encodeRank(e.cluster), RoundTrip: p.roundTrip.GetEstimate(), Lead: p.lead.GetEstimate(),
+		RankIncrease: s.ranks.encodeRank(e.cluster), RoundTrip: p.roundTrip.GetEstimate(), Lead: p.lead.GetEstimate(),
 		IsLagging: e.healthMonitor.isLagging, HasLease: e.holder.HasLease(e.clock.now), IsCongested: e.congestionMonitor.isCongested, Demand: uint64(max(p.window.used+p.window.queued, 0)),
 		SnapshotBytes: e.confirmSnapshotBytes(s), FeedOffset: s.feedOffset, ClockSentAt: e.options.Clock.Read().Elapsed,
 	}
@@ -127,12 +127,12 @@ func (e *Engine) getLeaseBuffer(p *peer) []byte {
 	if p == e.self {
 		return nil
 	}
-	return e.leases.leaseScratch[:0]
+	return e.leases.scratch[:0]
 }
 
 func (e *Engine) sendLeaseMessage(p *peer, payload []byte) {
 	if p != e.self {
-		e.leases.leaseScratch = payload
+		e.leases.scratch = payload
 	}
 	e.sendMessage(p, transport.LeaseChannel, payload)
 }
@@ -144,7 +144,7 @@ func (e *Engine) receiveLeaseReply(p *peer, reply message.LeaseReply, d *message
 	}
 	s.replyEchoAt = reply.EchoAt
 	header := lease.Reply{Token: reply.Token, Sequence: reply.Sequence, EchoAt: reply.EchoAt, GrantAt: reply.GrantAt}
-	switch e.holder.ReceiveReply(&s.Stream, &p.ReplyTimes, header, e.clock.now, lease.ReplySteps{
+	switch e.holder.ReceiveReply(&s.state, &p.replyTimes, header, e.clock.now, lease.ReplySteps{
 		DetectPause:  func() { e.detectPause(p, reply) },
 		ApplyRecords: func() bool { return e.receiveVoterStreamRecords(p, d) },
 		PublishViews: e.publishChanges,
@@ -176,9 +176,9 @@ func (e *Engine) receiveVoterStreamRecords(p *peer, d *message.Decoder) (isValid
 
 func (e *Engine) receiveVoterReport(p *peer, report message.VoterReport) {
 	report.Clock.ReceivedAt = e.options.Clock.Read().Elapsed
-	rank, reportedHealth := p.holderStream.decodeRank(report.RankIncrease), health(report.Health)
+	rank, reportedHealth := p.holderStream.ranks.decodeRank(report.RankIncrease), health(report.Health)
 	e.offerConfiguration(p, rank)
-	p.isCongested, p.utilization = report.IsCongested, float64(report.UtilizationPercent)/100
+	p.isCongested, p.feedPath.utilization = report.IsCongested, float64(report.UtilizationPercent)/100
 	p.maxHolderRoundTrip, p.hasQueuedWrites = report.MaxHolderRoundTrip, report.HasQueuedWrites
 	if p.followerCount != int(report.FollowerCount) {
 		e.unsweptCount = len(e.replicaList)
@@ -206,13 +206,13 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 			e.getReplica(d.Range).recordIntent(p, announced)
 		}
 	case message.SettingsTimestampKind:
-		p.holderStream.peerTimestamp = d.ReadSettingsTimestamp()
+		p.holderStream.settings.peerTimestamp = d.ReadSettingsTimestamp()
 	case message.SettingsChunkKind:
-		e.receiveSettingsChunk(&p.holderStream.settingsExchange, d)
+		e.receiveSettingsChunk(&p.holderStream.settings, d)
 	case message.ConfirmationAgeKind:
 		p.holderStream.confirmationAge, p.holderStream.hasConfirmationAge = d.ReadConfirmationAge(), true
 	case message.SettingsAttestationKind:
-		e.receiveAttestation(p, &p.holderStream.settingsExchange, p.holderStream.replyEchoAt, d)
+		e.receiveAttestation(p, &p.holderStream.settings, p.holderStream.replyEchoAt, d)
 	case message.UnverifiedSettingsKind:
 		p.holderStream.isReplyUnverified = true
 	case message.PromiseTimeKind:
@@ -262,14 +262,14 @@ func (r *replica) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 		r.setCover(p, false, 0)
 	case message.LeaderKind:
 		// A voter of a divergent epoch sends its records too, and never covers.
-		if hint, l := d.ReadLeader(), r.findVoterSubscription(p); hint.Node != 0 && (len(r.ancestry) == 0 || l != nil && l.IsCovering) {
+		if hint, l := d.ReadLeader(), r.findVoterSubscription(p); hint.Node != 0 && (len(r.epochs.ancestry) == 0 || l != nil && l.IsCovering) {
 			r.setLeaderHint(hint.Term, e.getPeer(hint.Node))
 		}
 	case message.SnapshotPendingKind:
 		// The snapshot uses another channel, and may be installed already. A base of zero cancels it.
-		if base := d.ReadPosition(); r.source == p && (base.Index == 0 || lineage.GetEpoch(base.Term) == r.Epoch) {
-			r.isSnapshotPending = r.Log.GetLast().IsBefore(base)
-			if r.isSnapshotPending {
+		if base := d.ReadPosition(); r.follower.source == p && (base.Index == 0 || lineage.GetEpoch(base.Term) == r.state.Epoch) {
+			r.follower.isSnapshotPending = r.state.Log.GetLast().IsBefore(base)
+			if r.follower.isSnapshotPending {
 				r.raiseReleasedIndex(base.Index)
 			}
 		}

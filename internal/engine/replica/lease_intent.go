@@ -41,19 +41,19 @@ func (r *replica) recordIntent(from *peer, announced rangelog.Intent) {
 		r.engine.filters[r.id].addIntent(announced.Position)
 	}
 	announced.SeenAt = r.engine.clock.now
-	if !r.InsertIntent(announced) {
+	if !r.state.InsertIntent(announced) {
 		return
 	}
 	r.needsLeaseUpdate = r.needsLeaseUpdate || announced.Restriction != nil
 	if announced.Restriction != nil && announced.Restriction.Voters != nil {
 		r.requestReconciliation()
 	}
-	if len(r.Intents) > maxIntentCount {
+	if len(r.state.Intents) > maxIntentCount {
 		r.discardIntents()
 	}
 	if r.voter != nil {
 		r.scheduleTick()
-	} else if r.source != nil && r.source.isSilent {
+	} else if r.follower.source != nil && r.follower.source.silence.isSilent {
 		r.updateBackupSource()
 	}
 	r.markChanged()
@@ -61,12 +61,12 @@ func (r *replica) recordIntent(from *peer, announced rangelog.Intent) {
 
 // resolveIntents removes the intents that the committed log has resolved.
 func (r *replica) resolveIntents() {
-	r.tail.PruneEntries(r.Log.GetLast())
+	r.follower.tail.PruneEntries(r.state.Log.GetLast())
 	// Without a full lease, reaching a base or the required position can complete it.
-	r.needsLeaseUpdate = r.RemoveResolvedIntents() || r.needsLeaseUpdate || r.isAwaitingLog
+	r.needsLeaseUpdate = r.state.RemoveResolvedIntents() || r.needsLeaseUpdate || r.isAwaitingLog
 }
 
 func (r *replica) discardIntents() {
-	lease.DiscardIntents(&r.ReplicaState)
+	lease.DiscardIntents(&r.state)
 	r.invalidateLease()
 }

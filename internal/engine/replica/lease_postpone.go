@@ -18,8 +18,8 @@ const overdueMargin = 10 * time.Millisecond
 // postponeState is the node-level state of the decision to postpone (rule R9).
 type postponeState struct {
 	// nearlyOverdue has the ranges whose postponeAt precedes the next tick.
-	nearlyOverdue  []*replica
-	nextPostponeAt clock.Instant
+	nearlyOverdue []*replica
+	nextDueAt     clock.Instant
 	// failoverStartedAt is the first failure of a voter in the last lease period, or an earlier one.
 	failoverStartedAt clock.Instant
 	// stalledHolders have a stallEndsAt that may concern an unreleased entry.
@@ -44,7 +44,7 @@ func (r *replica) appendPromiseTime(buffer []byte, releasedIndex uint64) []byte 
 // writePromise sends one holder record, a Cover or a Release of releasedIndex.
 func (r *replica) writePromise(s *voterStream, releasedIndex uint64, record message.Record) {
 	r.announcedTerm = 0
-	s.Records = r.appendPromiseTime(message.ReleasedTerm(r.voter.getReleasedTerm()).AppendTo(s.Records, r.id), releasedIndex)
+	s.state.Records = r.appendPromiseTime(message.ReleasedTerm(r.voter.getReleasedTerm()).AppendTo(s.state.Records, r.id), releasedIndex)
 	r.writeVoterRecord(s, record)
 }
 
@@ -60,7 +60,7 @@ func (r *replica) broadcastRelease(isUrgent bool) {
 // recordPromise takes the index of a Cover or a Release from a covering voter.
 func (r *replica) recordPromise(l *voterSubscription, index uint64) {
 	when, released := l.peer.holderStream.promiseTime, storage.Position{Term: l.releasedTerm, Index: index}
-	r.releasedPosition = storage.GetLaterPosition(r.releasedPosition, released)
+	r.follower.releasedPosition = storage.GetLaterPosition(r.follower.releasedPosition, released)
 	r.commitTail(released)
 	r.promises.AddPromise(l.peer.id, lease.Promise{Index: index, Schedule: when}, r.engine.clock.now)
 	r.hasNewPostponement = r.hasNewPostponement || when.VisibleAt != 0
@@ -70,11 +70,11 @@ func (r *replica) recordPromise(l *voterSubscription, index uint64) {
 
 func (r *replica) evaluatePromises() {
 	e := r.engine
-	if wait := r.promises.Evaluate(&r.ReplicaState, &e.clock.reading, e.clock.wall); wait > 0 && r.ReleasedIndex > r.promises.ShowableIndex {
+	if wait := r.promises.Evaluate(&r.state, &e.clock.reading, e.clock.wall); wait > 0 && r.state.ReleasedIndex > r.promises.ShowableIndex {
 		r.scheduleWake(e.clock.now.Add(wait))
 	}
 	// Beyond the log the voter set is unknown, so any voter's watermark may be needed.
-	e.filters[r.id].releasedIndex = min(r.promises.ShowableIndex, r.ReleasedIndex, r.Log.GetLastIndex())
+	e.filters[r.id].releasedIndex = min(r.promises.ShowableIndex, r.state.ReleasedIndex, r.state.Log.GetLastIndex())
 }
 
 // repeatWaitingReads gives the reads whose target has been postponed the earlier one that rule R4 names now.
@@ -97,13 +97,13 @@ func (r *replica) repeatWaitingReads() {
 
 // findFirstUnreleased returns the first scheduled entry or intent that this voter has not released.
 func (r *replica) findFirstUnreleased() (rangelog.Schedule, storage.Position) {
-	for _, next := range r.Log.GetEntriesAfter(max(r.ReleasedIndex, r.Log.Base.Index)) {
+	for _, next := range r.state.Log.GetEntriesAfter(max(r.state.ReleasedIndex, r.state.Log.Base.Index)) {
 		if next.VisibleAt != 0 {
 			return next.Schedule, next.Position
 		}
 	}
-	for index := range r.Intents {
-		if next := &r.Intents[index]; next.VisibleAt != 0 {
+	for index := range r.state.Intents {
+		if next := &r.state.Intents[index]; next.VisibleAt != 0 {
 			return next.Schedule, next.Position
 		}
 	}
@@ -151,7 +151,7 @@ func (e *Engine) detectStalledHolders() {
 	e.postponement.stalledHolders = nil
 	for _, p := range e.peerList {
 		if s := p.voterStream; s != nil && s.grantDuration != 0 {
-			if grantedAt := s.Grantee.GetLastGrantTime(); e.clock.now.Sub(grantedAt) > 2*e.timing.GetRenewalInterval() {
+			if grantedAt := s.state.Grantee.GetLastGrantTime(); e.clock.now.Sub(grantedAt) > 2*e.timing.GetRenewalInterval() {
 				s.stallEndsAt = e.getLastArrivalTime(s, grantedAt.Add(s.grantDuration))
 			}
 			if s.stallEndsAt != 0 && e.clock.now.Sub(s.stallEndsAt) < e.timing.GetMaxRoundTrip() {
@@ -177,12 +177,12 @@ func (e *Engine) getLastArrivalTime(s *voterStream, arrivedAt clock.Instant) clo
 // Only the next leader's first entry resolves it, so the holder's reads would wait for the election.
 func (v *voter) hasOrphanedIntent() bool {
 	r, isLeaderLost := v.replica, v.isCutOffFromLeader()
-	if !isLeaderLost && r.Log.GetLast().Term == v.getTerm() {
+	if !isLeaderLost && r.state.Log.GetLast().Term == v.getTerm() {
 		return false
 	}
 	return slices.ContainsFunc(r.subscribers, func(holder subscriber) bool {
 		known := holder.acknowledged.GetLatest()
-		return (isLeaderLost || known.Term < v.getTerm()) && !r.IsResolved(known) && !v.log.HasPosition(known)
+		return (isLeaderLost || known.Term < v.getTerm()) && !r.state.IsResolved(known) && !v.log.HasPosition(known)
 	})
 }
 
@@ -194,24 +194,24 @@ func (r *replica) checkPostponement() (isActive bool) {
 	}
 	postponeAt := r.getPostponeTime()
 	if postponeAt < e.clock.now.Add(e.timing.GetRenewalInterval()) {
-		e.postponement.nearlyOverdue, e.postponement.nextPostponeAt = append(e.postponement.nearlyOverdue, r), min(e.postponement.nextPostponeAt, postponeAt)
+		e.postponement.nearlyOverdue, e.postponement.nextDueAt = append(e.postponement.nearlyOverdue, r), min(e.postponement.nextDueAt, postponeAt)
 	}
 	return postponeAt != clock.Never
 }
 
 // postponeOverdueEntries runs in a flush, after the releases.
 func (e *Engine) postponeOverdueEntries() {
-	if e.clock.now < e.postponement.nextPostponeAt {
+	if e.clock.now < e.postponement.nextDueAt {
 		return
 	}
-	e.postponement.nextPostponeAt = clock.Never
+	e.postponement.nextDueAt = clock.Never
 	e.postponement.nearlyOverdue = slices.DeleteFunc(e.postponement.nearlyOverdue, func(r *replica) bool {
 		postponeAt := r.getPostponeTime()
 		if postponeAt <= e.clock.now {
 			r.postponeEntries()
 			postponeAt = r.getPostponeTime()
 		}
-		e.postponement.nextPostponeAt = min(e.postponement.nextPostponeAt, postponeAt)
+		e.postponement.nextDueAt = min(e.postponement.nextDueAt, postponeAt)
 		return postponeAt >= e.nextTickAt
 	})
 }
@@ -243,7 +243,7 @@ func (r *replica) prepareFirstRelease() {
 func (r *replica) raisePromiseTime(duration time.Duration) {
 	e, horizon := r.engine, lease.GetHorizon(r.engine.timing.GetLimitedPeriod())
 	duration = e.options.PolicyOverride.ApplyToDuration(duration, 4*horizon)
-	if r.promiser.Postpone(&r.ReplicaState, e.self.id, e.processID, e.clock.wall.Latest+int64(duration), horizon, &e.clock.reading, e.clock.wall) {
+	if r.promiser.Postpone(&r.state, e.self.id, e.processID, e.clock.wall.Latest+int64(duration), horizon, &e.clock.reading, e.clock.wall) {
 		e.counters.PostponementCount++
 		r.broadcastRelease(true)
 	}

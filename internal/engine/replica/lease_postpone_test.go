@@ -15,12 +15,12 @@ import (
 // Without a lease the view may lack intents, so an empty result of rule R4 proves nothing.
 func TestWaitingReadIsRepeatedOnlyWithLease(t *testing.T) {
 	r := newTestCluster(t).nodes[testVoterCount].getReplica()
-	key, position := []byte("counter"), r.Log.GetLast()
+	key, position := []byte("counter"), r.state.Log.GetLast()
 	announceWrite := func() storage.Position {
 		position.Index++
 		entry, err := rangelog.DecodeEntry(position, rangelog.EncodeCommand(rangelog.RequestID{}, rangelog.Schedule{}, nil, []storage.Write{{Key: key}}))
 		require.NoError(t, err)
-		r.recordIntent(r.source, rangelog.Intent{Position: position, Keys: entry.Keys})
+		r.recordIntent(r.follower.source, rangelog.Intent{Position: position, Keys: entry.Keys})
 		r.engine.publishChanges()
 		return position
 	}
@@ -44,16 +44,16 @@ func TestPromisesBelongToOneEpoch(t *testing.T) {
 		r.evaluatePromises()
 		return r.promises.ShowableIndex
 	}
-	lastIndex := r.Log.GetLastIndex()
+	lastIndex := r.state.Log.GetLastIndex()
 	require.Equal(t, lastIndex, getShowableIndex())
-	r.observeEpoch(r.Epoch+1, nil)
+	r.observeEpoch(r.state.Epoch+1, nil)
 	require.Zero(t, getShowableIndex())
 
 	// The promises of the new epoch precede its snapshot, and a new stream voids those beyond the log.
 	for index := range r.voterSubscriptions {
 		r.recordPromise(&r.voterSubscriptions[index], lastIndex+5)
 	}
-	r.resetState(storage.Position{Term: r.Epoch.GetFirstTerm(), Index: lastIndex}, rangelog.Metadata{Membership: r.GetCommittedMembership()})
+	r.resetState(storage.Position{Term: r.state.Epoch.GetFirstTerm(), Index: lastIndex}, rangelog.Metadata{Membership: r.state.GetCommittedMembership()})
 	require.Equal(t, lastIndex+5, getShowableIndex())
 	r.resubscribe(r.voterSubscriptions[0].peer)
 	require.Equal(t, lastIndex, getShowableIndex())
@@ -67,7 +67,7 @@ func TestStallLastsUntilHolderExpires(t *testing.T) {
 	requireStall := func(expected bool, description string) {
 		for _, n := range voters {
 			r := n.getReplica()
-			last := r.Log.GetLast()
+			last := r.state.Log.GetLast()
 			require.False(t, r.awaitsStalledHolder(last, c.now), "an acknowledged entry at voter %d %s", n.id, description)
 			require.Equal(t, expected, r.awaitsStalledHolder(storage.Position{Term: last.Term, Index: last.Index + 1}, c.now), "voter %d %s", n.id, description)
 		}

@@ -16,8 +16,8 @@ func (v *voter) broadcastDurableAck(position storage.Position) {
 	for _, id := range v.appliedVoters {
 		p := e.getPeer(id)
 		outbox := e.getOutbox(p, transport.RaftChannel)
-		if p.grantAgesBatch != e.logWriter.logBatchNumber || len(*outbox) == 0 {
-			p.grantAgesBatch = e.logWriter.logBatchNumber
+		if p.grantAgesBatch != e.logWriter.batchNumber || len(*outbox) == 0 {
+			p.grantAgesBatch = e.logWriter.batchNumber
 			*outbox = message.GrantAges(e.grants.grantor.ListGrantAges(&e.clock.reading, 2*e.timing.GetRenewalInterval())).AppendTo(*outbox)
 		}
 		*outbox = message.Durable(position).AppendTo(*outbox, v.replica.id)
@@ -27,9 +27,9 @@ func (v *voter) broadcastDurableAck(position storage.Position) {
 // recordDurableAck requests a step only if ack may commit an entry, or hasten the expiry of a holder.
 func (v *voter) recordDurableAck(ack lease.DurableAck) {
 	r := v.replica
-	if ack.Index > r.ReleasedIndex || ack.Index > r.Log.GetLastIndex() {
-		v.AddAck(ack)
-		if len(ack.GrantAges) > 0 || ack.Index > r.Log.GetLastIndex() && v.MayCommit(&r.ReplicaState, ack.Term) {
+	if ack.Index > r.state.ReleasedIndex || ack.Index > r.state.Log.GetLastIndex() {
+		v.releaseTracker.AddAck(ack)
+		if len(ack.GrantAges) > 0 || ack.Index > r.state.Log.GetLastIndex() && v.releaseTracker.MayCommit(&r.state, ack.Term) {
 			v.requestStep()
 		}
 	}
@@ -39,25 +39,25 @@ func (v *voter) recordDurableAck(ack lease.DurableAck) {
 // durable acknowledgements prove (rule R3).
 func (v *voter) advanceCommit() {
 	r := v.replica
-	if !r.IsLoaded || r.Log.GetLastIndex() >= v.log.GetLastIndex() || !v.log.HasPosition(r.Log.GetLast()) {
+	if !r.state.IsLoaded || r.state.Log.GetLastIndex() >= v.log.GetLastIndex() || !v.log.HasPosition(r.state.Log.GetLast()) {
 		return
 	}
 	v.commitThrough(v.log.HardState.Commit)
-	v.commitThrough(v.FindCommitIndex(&r.ReplicaState, &v.log.Log))
+	v.commitThrough(v.releaseTracker.FindCommitIndex(&r.state, &v.log.Log))
 }
 
 // commitReportedPosition extends the committed log to the position of a follower's interrupted snapshot, which is committed.
 // verifyFollower waits for that position, and Raft cannot commit it again if the majority needs that follower.
 func (v *voter) commitReportedPosition(position storage.Position) {
-	if v.log.HasPosition(position) && v.log.HasPosition(v.replica.Log.GetLast()) {
+	if v.log.HasPosition(position) && v.log.HasPosition(v.replica.state.Log.GetLast()) {
 		v.commitThrough(position.Index)
 	}
 }
 
 func (v *voter) commitThrough(index uint64) {
 	r := v.replica
-	for r.Log.GetLastIndex() < index && r.canExtendLog() {
-		r.appendCommitted(v.log.GetEntry(r.Log.GetLastIndex() + 1))
+	for r.state.Log.GetLastIndex() < index && r.canExtendLog() {
+		r.appendCommitted(v.log.GetEntry(r.state.Log.GetLastIndex() + 1))
 	}
 }
 
@@ -67,12 +67,12 @@ func (v *voter) advanceRelease() {
 	if e.expireWitnessLeases(); v.witnessLease.isMissing {
 		return
 	}
-	releasedIndex, blockerExpiresAt := v.FindReleasedIndex(&r.ReplicaState, e.clock.reading, r.getAcknowledgements)
-	if releasedIndex > r.ReleasedIndex {
+	releasedIndex, blockerExpiresAt := v.releaseTracker.FindReleasedIndex(&r.state, e.clock.reading, r.getAcknowledgements)
+	if releasedIndex > r.state.ReleasedIndex {
 		r.prepareFirstRelease()
 	}
 	r.raiseReleasedIndex(releasedIndex)
-	if releasedIndex < r.Log.GetLastIndex() {
+	if releasedIndex < r.state.Log.GetLastIndex() {
 		// The wait may end without a message.
 		v.blockerExpiresAt = blockerExpiresAt
 		r.scheduleTick()
@@ -80,7 +80,7 @@ func (v *voter) advanceRelease() {
 			v.requestStep()
 		}
 	}
-	v.PruneAcks(min(r.ReleasedIndex, r.Log.GetLastIndex()), e.clock.now.Add(-2*e.timing.Period))
+	v.releaseTracker.PruneAcks(min(r.state.ReleasedIndex, r.state.Log.GetLastIndex()), e.clock.now.Add(-2*e.timing.Period))
 }
 
 // getAcknowledgements returns those of the holder's node, which may run another process by now.
@@ -106,12 +106,12 @@ func (v *voter) announceRelease() {
 	if first.VisibleAt != 0 && r.leaderHint != nil && e.clock.wall.IsBounded() {
 		r.leaderHint.releaseDelay.AddSample(first.GetProposalTime(), time.Duration(e.clock.wall.Latest-first.GetProposalTime()))
 	}
-	arrivalAt := e.getArrivalDeadline(first, releaseShare, e.grants.maxHolderRoundTrip)
+	arrivalAt := e.getRequiredArrivalTime(first, releaseShare, e.grants.maxHolderRoundTrip)
 	for index := range r.subscribers {
 		if holder := &r.subscribers[index]; holder.flags&message.IsVoterFlag != 0 {
-			e.requireArrival(&holder.stream.deadline, 0, 0) // One that lacks an acknowledgement postpones until it has this.
+			e.requireArrival(&holder.stream.flushDueAt, 0, 0) // One that lacks an acknowledgement postpones until it has this.
 		} else {
-			e.requireArrival(&holder.stream.deadline, arrivalAt, holder.stream.roundTrip)
+			e.requireArrival(&holder.stream.flushDueAt, arrivalAt, holder.stream.roundTrip)
 		}
 	}
 }

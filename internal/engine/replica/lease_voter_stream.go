@@ -17,12 +17,12 @@ import (
 
 // voterStream is the voter's end of a lease stream.
 type voterStream struct {
-	lease.GrantStream
-	rankEncoding
-	settingsExchange
-	settingsOffer
+	state             lease.GrantStream
+	ranks             rankEncoding
+	settings          settingsExchange
+	settingsOffer     settingsOffer
 	peer              *peer
-	deadline          sendDeadline
+	flushDueAt        flushTime
 	needsReport       bool
 	subscriptionCount int
 	subscriberIndex   int // The holder's index among the subscribers of the last range.
@@ -41,10 +41,10 @@ type voterStream struct {
 	isLagging, isCongested, hasLease bool
 	pauses                           policy.PauseReport
 
-	holderLoad
-	holderCapacity
-	feedSender
-	snapshotSender
+	load      holderLoad
+	capacity  holderCapacity
+	feed      feedSender
+	snapshots snapshotSender
 }
 
 // subscriber is a holder's subscription to one range at this voter. It has the size of a cache line, because each
@@ -52,7 +52,7 @@ type voterStream struct {
 type subscriber struct {
 	node       topology.NodeID
 	flags      message.SubscriptionFlags
-	isFeedHeld bool // The range is in the stream's heldFeeds.
+	isFeedHeld bool // The range is in the stream's heldReplicas.
 	// isPrefixVerified is set once this voter's log has had a reported position, and isCopyChecked once report needs no further check.
 	isPrefixVerified, isCopyChecked bool
 	stream                          *voterStream
@@ -98,7 +98,7 @@ func (r *replica) addSubscriber(s *voterStream, flags message.SubscriptionFlags,
 			r.subscribers = make([]subscriber, 0, len(r.engine.cluster.Sites))
 		}
 		r.subscribers = slices.Insert(r.subscribers, s.subscriberIndex, subscriber{
-			node: s.peer.id, stream: s, acknowledged: lease.Acknowledgements{Process: s.Grantee.Process}, subscriberCopy: &subscriberCopy{},
+			node: s.peer.id, stream: s, acknowledged: lease.Acknowledgements{Process: s.state.Grantee.Process}, subscriberCopy: &subscriberCopy{},
 		})
 		s.subscriptionCount++
 	}
@@ -137,8 +137,8 @@ func (r *replica) removeSubscriber(node topology.NodeID) {
 
 // writeVoterRecord appends a record about r to the stream to one holder.
 func (r *replica) writeVoterRecord(s *voterStream, record message.Record) {
-	s.Records = record.AppendTo(s.Records, r.id)
-	r.engine.requireArrival(&s.deadline, 0, 0)
+	s.state.Records = record.AppendTo(s.state.Records, r.id)
+	r.engine.requireArrival(&s.flushDueAt, 0, 0)
 }
 
 // broadcastRecord appends a record about r to the stream to each of its holders.
@@ -150,9 +150,9 @@ func (r *replica) broadcastRecord(record message.Record) {
 func (r *replica) broadcastBytes(record []byte, isUrgent bool) {
 	for index := range r.subscribers {
 		s := r.subscribers[index].stream
-		s.Records = append(s.Records, record...)
+		s.state.Records = append(s.state.Records, record...)
 		if isUrgent {
-			r.engine.requireArrival(&s.deadline, 0, 0)
+			r.engine.requireArrival(&s.flushDueAt, 0, 0)
 		}
 	}
 }
@@ -162,7 +162,7 @@ func (e *Engine) closeVoterStream(p *peer) {
 	if s == nil {
 		return
 	}
-	s.CloseStream()
+	s.state.CloseStream()
 	p.voterStream = nil
 	e.sendOutbox(p, transport.FeedChannel) // Its header names this stream.
 	for index := 0; index < len(e.replicaList) && s.subscriptionCount > 0; index++ {
@@ -179,10 +179,10 @@ func (e *Engine) resetVoterStream(p *peer, token uint64) {
 func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *message.Decoder) {
 	if request.Sequence == 1 {
 		e.closeVoterStream(p)
-		p.voterStream = &voterStream{peer: p, GrantStream: e.grants.grantor.OpenStream(request.Token, p.id, request.Process, e.clock.now)}
+		p.voterStream = &voterStream{peer: p, state: e.grants.grantor.OpenStream(request.Token, p.id, request.Process, e.clock.now)}
 	}
 	s := p.voterStream
-	if s == nil || !s.AcceptRequest(request.Token, request.Sequence) {
+	if s == nil || !s.state.AcceptRequest(request.Token, request.Sequence) {
 		e.resetVoterStream(p, request.Token)
 		return
 	}
@@ -193,11 +193,11 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 				e.receiveHolderReport(s, report)
 			}
 		case message.SettingsTimestampKind:
-			s.peerTimestamp = d.ReadSettingsTimestamp()
+			s.settings.peerTimestamp = d.ReadSettingsTimestamp()
 		case message.SettingsChunkKind:
-			e.receiveSettingsChunk(&s.settingsExchange, d)
+			e.receiveSettingsChunk(&s.settings, d)
 		case message.SettingsAttestationKind:
-			e.receiveAttestation(p, &s.settingsExchange, e.convertRunningTime(request.ConfirmedAt), d)
+			e.receiveAttestation(p, &s.settings, e.convertRunningTime(request.ConfirmedAt), d)
 		case message.PausesKind:
 			pauses := d.ReadPauses()
 			s.pauses = policy.PauseReport{Level: policy.PauseLevel(pauses.Level), Total: pauses.Total}
@@ -216,21 +216,21 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 	}
 	s.lastRequestAt, s.stallEndsAt = e.clock.now, min(s.stallEndsAt, e.getLastArrivalTime(s, e.clock.now))
 	// This request may have passed Raft messages that were queued before it.
-	if len(s.heldFeeds) == 0 && !e.hasBacklog() {
-		s.feedCompleteAt = request.SentAt
+	if len(s.feed.heldReplicas) == 0 && !e.hasBacklog() {
+		s.feed.completeAt = request.SentAt
 	}
 	e.recordWitnessConfirmation(s, request.ConfirmedAt)
-	s.AnswerRequest(request.SentAt, e.decideGrant(s, request.ConfirmedAt), e.clock.now)
+	s.state.AnswerRequest(request.SentAt, e.decideGrant(s, request.ConfirmedAt), e.clock.now)
 }
 
 func (e *Engine) receiveHolderReport(s *voterStream, report message.HolderReport) {
-	s.holderCapacity, s.pauses = holderCapacity{}, policy.PauseReport{}
+	s.capacity, s.pauses = holderCapacity{}, policy.PauseReport{}
 	s.clockRequest = clockRequest{sentAt: report.ClockSentAt, atArrival: e.options.Clock.Read()}
 	s.roundTrip, s.lead, s.isLagging = report.RoundTrip, report.Lead, report.IsLagging
 	s.hasLease, s.isCongested, s.demand = report.HasLease, report.IsCongested, policy.Cost(report.Demand)
 	s.needsReport = true
 	e.requestFlush()
-	e.offerConfiguration(s.peer, s.decodeRank(report.RankIncrease))
+	e.offerConfiguration(s.peer, s.ranks.decodeRank(report.RankIncrease))
 	e.offerSettings(s)
 	e.recordSnapshotProgress(s, report.SnapshotBytes)
 	e.resumeFeeds(s, report.FeedOffset)
@@ -251,12 +251,12 @@ func (r *replica) receiveHolderStreamRecord(s *voterStream, d *message.Decoder) 
 		r.writeVoterRecord(s, message.UncoverKind)
 	case message.AcknowledgeKind:
 		isNew := holder != nil && holder.acknowledged.AddPosition(d.ReadPosition())
-		if isNew && r.isVoting() && r.voter.Blocker == holder.node && r.ReleasedIndex < r.Log.GetLastIndex() {
+		if isNew && r.isVoting() && r.voter.releaseTracker.Blocker == holder.node && r.state.ReleasedIndex < r.state.Log.GetLastIndex() {
 			r.voter.requestStep()
 		}
 	case message.FollowKind:
 		// Until the holder knows the epoch, its copy can still grow by entries that the epoch has lost.
-		if follow := d.ReadFollow(); d.IsValid() && holder != nil && lineage.GetEpoch(holder.report.Term) == r.Epoch {
+		if follow := d.ReadFollow(); d.IsValid() && holder != nil && lineage.GetEpoch(holder.report.Term) == r.state.Epoch {
 			r.startFeed(holder, follow)
 		}
 	case message.UnfollowKind:
@@ -270,10 +270,10 @@ func (r *replica) receiveHolderStreamRecord(s *voterStream, d *message.Decoder) 
 // sendLeaseReply sends the pending records, followed in effect by the latest grant.
 func (e *Engine) sendLeaseReply(p *peer) {
 	s := p.voterStream
-	if !s.needsReport && len(s.Records) == 0 {
+	if !s.needsReport && len(s.state.Records) == 0 {
 		return
 	}
-	reply, records := s.TakeReply()
+	reply, records := s.state.TakeReply()
 	e.keepConnected(p, reply.Sequence, transport.RequestChannel, transport.FeedChannel)
 	if p.subscribedRangeCount > 0 { // Both nodes are voters.
 		e.keepConnected(p, reply.Sequence, transport.RaftChannel)
@@ -283,12 +283,12 @@ func (e *Engine) sendLeaseReply(p *peer) {
 		header.Process = e.processID
 	}
 	payload := e.appendVerification(header.AppendTo(e.getLeaseBuffer(p)))
-	if payload = s.appendTimestamp(payload, e.settings); s.needsReport {
-		payload = e.appendAttestations(e.appendConfirmationAge(s.appendChunk(payload, e.settings), s))
+	if payload = s.settings.appendTimestamp(payload, e.settings); s.needsReport {
+		payload = e.appendAttestations(e.appendConfirmationAge(s.settings.appendChunk(payload, e.settings), s))
 		payload = message.VoterReport{
-			RankIncrease: s.encodeRank(e.cluster), Health: uint8(e.healthMonitor.health), BatchingLevel: e.congestionMonitor.batchingLevel, FollowerCount: uint64(e.grants.feedLoad + 0.5),
+			RankIncrease: s.ranks.encodeRank(e.cluster), Health: uint8(e.healthMonitor.level), BatchingLevel: e.congestionMonitor.batchingLevel, FollowerCount: uint64(e.grants.feedLoad + 0.5),
 			Window: uint64(e.congestionMonitor.originWindow), UtilizationPercent: e.getUtilizationPercent(),
-			IsCongested: e.congestionMonitor.isCongested, IsCatchingUp: e.isCatchingUp(), HasQueuedWrites: e.leadership.admission.HasQueue() || e.leadership.admission.HasWaitingExcess(e.clock.now),
+			IsCongested: e.congestionMonitor.isCongested, IsCatchingUp: e.isCatchingUp(), HasQueuedWrites: e.leadership.admission.HasQueue() || e.leadership.admission.HasWaitingExpansion(e.clock.now),
 			MaxHolderRoundTrip: e.grants.maxHolderRoundTrip, Clock: e.answerClockRequest(s.clockRequest),
 		}.AppendTo(payload)
 	}

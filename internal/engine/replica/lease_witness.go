@@ -34,7 +34,7 @@ type witnessLease struct {
 // caller has applied the records of the request, which include every fence that the holder had accepted by then.
 func (e *Engine) recordWitnessConfirmation(s *voterStream, confirmedAt clock.Instant) {
 	e.expireWitnessLeases()
-	sentAt := confirmedAt.Add(e.clock.suspendedTime)
+	sentAt := confirmedAt.Add(e.clock.pause.suspendedTime)
 	expiresAt := sentAt.Add(e.timing.GetWitnessLeaseDuration())
 	if confirmedAt == 0 || sentAt <= e.clock.reading.ResumedAt || expiresAt <= e.clock.now {
 		return

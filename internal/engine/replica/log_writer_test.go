@@ -45,14 +45,14 @@ func TestBlockedLogBoundsQueuedUpdates(t *testing.T) {
 		c.runFor(2 * time.Second)
 		require.Equal(t, "+OK\r\n", *lastReply, "blocked %v", role)
 		queuedBytes := 0
-		for _, update := range blocked.engine.logWriter.logUpdates {
+		for _, update := range blocked.engine.logWriter.updates {
 			for _, logged := range update.Entries {
 				queuedBytes += len(logged.Data)
 			}
 		}
 		require.Less(t, queuedBytes, memoryBytes/8+4*valueBytes, "blocked %v", role)
 		unblockQueue()
-		committedIndex := c.nodes[testVoterCount].getReplica().Log.GetLastIndex()
+		committedIndex := c.nodes[testVoterCount].getReplica().state.Log.GetLastIndex()
 		c.runUntil("the dropped appends", func() bool { return blocked.getVoter().log.GetLastIndex() >= committedIndex })
 		c.requireConvergence()
 	}

@@ -10,7 +10,7 @@ const maxConcurrentDigests = 32
 
 // maintenanceState schedules the entries that no client asks for.
 type maintenanceState struct {
-	expiryState
+	expiry          expiryState
 	nextDigestAt    clock.Instant
 	nextDiscoveryAt clock.Instant
 	digestCursor    int
@@ -35,7 +35,7 @@ func (e *Engine) runMaintenance() {
 	e.contactAbsentHolders()
 	e.replaceUnusableLeasePeriod()
 	e.updateConfirmation()
-	if e.leadership.leaderCount == 0 {
+	if e.leadership.rangeCount == 0 {
 		return
 	}
 	e.runExpiry()

@@ -36,7 +36,7 @@ func (op *operation) chooseForwardTarget() *peer {
 		return nil
 	}
 	// A read that can wait here does so rather than load a congested voter, whose congestion may be why it must wait.
-	canWait := !op.needsEntry && op.replica.IsLoaded && op.replica.install == nil && op.replica.hasLiveMajority()
+	canWait := !op.needsEntry && op.replica.state.IsLoaded && op.replica.follower.install == nil && op.replica.hasLiveMajority()
 	if canWait && e.tickBudget.optionalForwards <= 0 {
 		return nil
 	}
@@ -84,7 +84,7 @@ func (op *operation) forward(target *peer) {
 		e.tickBudget.optionalForwards--
 	}
 	outbox := e.getOutbox(e.watchPeer(target.id), transport.RequestChannel)
-	op.streamToken, op.targetProcess, op.isInterrupted = target.holderStream.GetToken(), target.reference.process, false
+	op.streamToken, op.targetProcess, op.isInterrupted = target.holderStream.state.GetToken(), target.reference.process, false
 	*outbox = message.Forward{
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, Hop: next,
 		Timeout: op.deadline.Sub(e.clock.now) - hopMargin, OldestPredecessor: op.getOldestPredecessor(), Payload: op.encodePayload(), Priority: uint64(op.getForwardPriority()),
@@ -177,9 +177,9 @@ func (e *Engine) getQueuedRequestBytes(p *peer) int64 {
 	return int64(e.options.Network.GetQueuedBytes(p.id, transport.RequestChannel) + len(p.outbox[transport.RequestChannel]))
 }
 
-// hasRoomForLargeReply bounds the queue to target, and the sum of all queues. The sum has room for a full queue beside
+// hasCapacityForLargeReply bounds the queue to target, and the sum of all queues. The sum has room for a full queue beside
 // that of a failed peer, and does not affect a queue that is short.
-func (e *Engine) hasRoomForLargeReply(target *peer) bool {
+func (e *Engine) hasCapacityForLargeReply(target *peer) bool {
 	queuedBytes := e.getQueuedRequestBytes(target)
 	if queuedBytes <= command.MaxValueSize {
 		return true
@@ -195,7 +195,7 @@ func (r *replica) receiveForward(from *peer, forward message.Forward, request *c
 	e := r.engine
 	sendReply := func(reply []byte, result message.Outcome) {
 		delete(e.origin.receivedForwards, forward.RequestID)
-		if request.IsReadOnly && len(reply) > 16<<10 && !e.hasRoomForLargeReply(from) {
+		if request.IsReadOnly && len(reply) > 16<<10 && !e.hasCapacityForLargeReply(from) {
 			reply, result = replyTooManyLargeReplies, message.Refused
 		}
 		outbox := e.getOutbox(from, transport.RequestChannel)
@@ -255,7 +255,7 @@ func (e *Engine) ObserveReplacement(id topology.NodeID) {
 // restart that is shorter than the silence timeout.
 func (op *operation) mayBeLost() bool {
 	s := op.forwardedTo.holderStream
-	return op.isInterrupted || s == nil || s.GetToken() != op.streamToken
+	return op.isInterrupted || s == nil || s.state.GetToken() != op.streamToken
 }
 
 // expireForwards ends the forwards that timed out, and sends a read again if its target has failed or restarted.
@@ -276,7 +276,7 @@ func (e *Engine) expireForwards() {
 		case op.mayBeLost():
 			op.endForward()
 			op.forward(target)
-		case target.isLive && !e.isIsolatedNeighbor(target):
+		case target.isLive && !e.isIsolatedSameSitePeer(target):
 			op.renewForwardIfDue()
 		}
 	}

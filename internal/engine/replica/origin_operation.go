@@ -74,12 +74,12 @@ type operation struct {
 
 // originState is the node-level state of client operations.
 type originState struct {
-	lastSequence      uint64
-	operationBytes    int64
-	hasWindowRoom     bool
-	proposalWindow    policy.ProposalWindow
-	recentExcess      policy.ExcessEstimate
-	lastProposalDelay proposalDelay // At any leader.
+	lastSequence           uint64
+	operationBytes         int64
+	hasFreedWindowCapacity bool
+	proposalWindow         policy.ProposalWindow
+	recentExpansion        policy.ExpansionEstimate
+	lastProposalDelay      proposalDelay // At any leader.
 	// timeouts has the operations that wait for this node's log or store.
 	timeouts operationHeap[deadlineOrder]
 	// pendingLoads start at the end of the current call.

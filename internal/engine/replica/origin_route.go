@@ -32,7 +32,7 @@ func (op *operation) routeRead() {
 }
 
 func (r *replica) canConfirmReads() bool {
-	return r.IsLoaded && (r.hasLiveMajority() || r.mayRegainMajority())
+	return r.state.IsLoaded && (r.hasLiveMajority() || r.mayRegainMajority())
 }
 
 // routeWrite keeps the writes to a range in order: a write follows the path of those that are in progress, or is
@@ -104,7 +104,7 @@ func (r *replica) isDrainingForwards() bool {
 	if len(r.forwardedWrites) == 0 {
 		return false
 	}
-	isTargetUsable := r.forwardPeer.isLive && r.forwardPeer.health != leaving && !r.engine.isIsolatedNeighbor(r.forwardPeer) && !r.forwardedWrites[0].mayBeLost()
+	isTargetUsable := r.forwardPeer.isLive && r.forwardPeer.health != leaving && !r.engine.isIsolatedSameSitePeer(r.forwardPeer) && !r.forwardedWrites[0].mayBeLost()
 	return !isTargetUsable || r.canOriginate() && r.forwardPeer != r.getPinnedPath()
 }
 

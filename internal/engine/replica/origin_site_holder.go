@@ -34,14 +34,14 @@ func (op *operation) chooseHolderInSite() (fallback *peer) {
 	return fallback
 }
 
-// isIsolatedNeighbor reports whether p is in this site, and has lost the voters that this node reaches.
-func (e *Engine) isIsolatedNeighbor(p *peer) bool {
-	return p.health == isolated && p.isResponsive() && e.healthMonitor.isolatedSince == 0 && e.isNeighbor(p)
+// isIsolatedSameSitePeer reports whether p is in this site, and has lost the voters that this node reaches.
+func (e *Engine) isIsolatedSameSitePeer(p *peer) bool {
+	return p.health == isolated && p.isResponsive() && e.healthMonitor.isolatedSince == 0 && e.isSameSitePeer(p)
 }
 
 // hasTargetFailed is hasFailed for the target of forwarded writes.
 func (e *Engine) hasTargetFailed(p *peer) bool {
-	return e.hasFailed(p) || e.isIsolatedNeighbor(p) && e.clock.now.Sub(p.stableSince) >= e.timing.GetMaxRoundTrip()
+	return e.hasFailed(p) || e.isIsolatedSameSitePeer(p) && e.clock.now.Sub(p.stableSince) >= e.timing.GetMaxRoundTrip()
 }
 
 // canBypassRefusal reports whether another node may answer a read that a holder in this site has refused with reply.
@@ -49,8 +49,8 @@ func (e *Engine) canBypassRefusal(reply []byte) bool {
 	return e.healthMonitor.isolatedSince == 0 && (bytes.Equal(reply, replyUnreachableMajority) || bytes.Equal(reply, replyNoCurrentCopy))
 }
 
-// isFailedNeighbor reports whether p must stay watched, since a newly watched peer counts as live.
-func (e *Engine) isFailedNeighbor(p *peer) bool {
+// isFailedSameSitePeer reports whether p must stay watched, since a newly watched peer counts as live.
+func (e *Engine) isFailedSameSitePeer(p *peer) bool {
 	node := e.cluster.GetNode(p.id)
 	return !p.isLive && node != nil && node.Site == e.site
 }

@@ -32,8 +32,8 @@ type writeWindow struct {
 // lowPriorityShare of a window, and of a leader's queue, is open to writes of LowPriority.
 const lowPriorityShare = 0.75
 
-// hasRoom lets a write exceed the limit by the writes of lower priorities. Those then wait until it is met again.
-func (w *writeWindow) hasRoom(op *operation) bool {
+// hasCapacity lets a write exceed the limit by the writes of lower priorities. Those then wait until it is met again.
+func (w *writeWindow) hasCapacity(op *operation) bool {
 	limit, used := max(w.limit, policy.MinWindow), w.usedByPriority[command.UnpipelinedPriority]
 	switch op.request.Priority {
 	case command.UnpipelinedPriority:
@@ -75,7 +75,7 @@ func (op *operation) enterWindow() {
 func (op *operation) leaveWindow() {
 	if w, e := op.window, op.replica.engine; w != nil {
 		w.addUsage(op.request.Priority, -op.getCost())
-		op.window, e.origin.hasWindowRoom = nil, e.origin.hasWindowRoom || w.queued > 0
+		op.window, e.origin.hasFreedWindowCapacity = nil, e.origin.hasFreedWindowCapacity || w.queued > 0
 	}
 }
 
@@ -93,7 +93,7 @@ func (e *Engine) advanceQueue(w *writeWindow, priority command.Priority) {
 	for len(*queue) > 0 {
 		op := (*queue)[0]
 		isOverdue := e.clock.now.Sub(op.arrivedAt) > maxDelay || e.clock.now.Add(w.getExpectedDelay(op)) > op.deadline
-		if !isOverdue && (!w.hasRoom(op) || w.used > 0 && !e.hasUplinkRoom(priority)) {
+		if !isOverdue && (!w.hasCapacity(op) || w.used > 0 && !e.hasUplinkCapacity(priority)) {
 			return
 		}
 		(*queue)[0], *queue, w.queued = nil, (*queue)[1:], w.queued-op.getCost()
@@ -113,7 +113,7 @@ func (e *Engine) advanceQueue(w *writeWindow, priority command.Priority) {
 }
 
 func (e *Engine) advanceWindows() {
-	e.origin.hasWindowRoom = false
+	e.origin.hasFreedWindowCapacity = false
 	for _, p := range e.peerList {
 		e.advanceWindow(&p.window)
 	}

@@ -13,8 +13,8 @@ import (
 
 // canOriginate reports whether this node will learn the outcome of a write from its own committed log in time.
 func (r *replica) canOriginate() bool {
-	isCurrent := len(r.writes) > 0 || r.getFeedLag() < r.engine.timing.GetMaxGrantDuration() && !r.isSnapshotPending
-	return r.IsLoaded && r.install == nil && len(r.voterSubscriptions) > 0 && !r.isLeaving() && isCurrent && r.hasLiveMajority()
+	isCurrent := len(r.writes) > 0 || r.getFeedLag() < r.engine.timing.GetMaxGrantDuration() && !r.follower.isSnapshotPending
+	return r.state.IsLoaded && r.follower.install == nil && len(r.voterSubscriptions) > 0 && !r.isLeaving() && isCurrent && r.hasLiveMajority()
 }
 
 // getWriteTarget returns the leader, or nil if it is unknown, has failed, or is cut off from voters that can replace it.
@@ -56,7 +56,7 @@ func (r *replica) sendWrite(index int) {
 	op.isResent, op.sentAt = op.sentAt != 0 || r.writeTarget == nil, e.clock.now
 	p := proposal{startedAt: op.arrivedAt, acceptDeadline: op.issueDeadline(math.MaxInt64), Proposal: message.Proposal{
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, OriginNode: e.self.id,
-		AfterIndex: r.Log.GetLastIndex(), IsResent: op.isResent, Payload: op.encodePayload(), Arrival: op.arrival,
+		AfterIndex: r.state.Log.GetLastIndex(), IsResent: op.isResent, Payload: op.encodePayload(), Arrival: op.arrival,
 	}}
 	p.Priority = uint64(op.request.Priority)
 	if index > 0 {
@@ -105,7 +105,7 @@ func (r *replica) resendWritesIfDue() {
 }
 
 func (r *replica) setLeaderHint(term uint64, leaderPeer *peer) {
-	if term <= r.leaderTerm || lineage.GetEpoch(term) != r.Epoch {
+	if term <= r.leaderTerm || lineage.GetEpoch(term) != r.state.Epoch {
 		return
 	}
 	r.leaderTerm, r.leaderHint = term, leaderPeer
@@ -160,7 +160,7 @@ func (op *operation) extendTimeout() bool {
 	r, e := op.replica, op.replica.engine
 	if op.request.ExtraTimeout == 0 || op.isExtended || op.done == nil || op.uncertainReply != nil || op.path != e.self ||
 		e.clock.now.Sub(op.deadline) > maxExtensionDelay ||
-		!r.hasLiveMajority() && !r.mayRegainMajority() && !e.isOverloadRecent() && !e.isLate() {
+		!r.hasLiveMajority() && !r.mayRegainMajority() && !e.isOverloadRecent() && !e.mayHaveInputBacklog() {
 		return false
 	}
 	op.isExtended = true

@@ -23,7 +23,7 @@ type clockReference struct {
 }
 
 func (e *Engine) recordClockReference(p *peer, reply message.LeaseReply) {
-	if p.holderStream == nil || p.holderStream.GetToken() != reply.Token {
+	if p.holderStream == nil || p.holderStream.state.GetToken() != reply.Token {
 		return
 	}
 	if reply.Sequence == 1 {
@@ -36,7 +36,7 @@ func (e *Engine) recordClockReference(p *peer, reply message.LeaseReply) {
 
 // hasCurrentReference is false until the peer answers on the current stream, since it may have restarted.
 func (p *peer) hasCurrentReference() bool {
-	return p.holderStream != nil && p.holderStream.GetToken() == p.reference.token
+	return p.holderStream != nil && p.holderStream.state.GetToken() == p.reference.token
 }
 
 // encodeDeadline returns a time of target's clock that is no later than deadline. Zero means none.
@@ -56,7 +56,7 @@ func (e *Engine) encodeDeadline(target *peer, deadline clock.Instant) message.De
 
 // decodeDeadline takes a deadline as past if its reference precedes a resume, since the running time omits the suspend.
 func (e *Engine) decodeDeadline(encoded message.Deadline) clock.Instant {
-	switch referenceAt := encoded.ReferenceAt.Add(e.clock.suspendedTime); {
+	switch referenceAt := encoded.ReferenceAt.Add(e.clock.pause.suspendedTime); {
 	case encoded.ReferenceAt == 0:
 		return 0
 	case encoded.Process != e.processID || referenceAt <= e.clock.reading.ResumedAt:

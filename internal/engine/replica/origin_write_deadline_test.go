@@ -21,7 +21,7 @@ func (n *testNode) newTestProposal(id rangelog.RequestID, previous uint64, lifet
 	request, err := command.Parse(2, [][]byte{[]byte("INCR"), []byte("card")})
 	n.cluster.requireNoError(err)
 	return &proposal{request: request, receivedAt: n.engine.clock.now, acceptDeadline: n.engine.clock.now.Add(lifetime), Proposal: message.Proposal{
-		RequestID: id, Previous: previous, AfterIndex: n.getReplica().Log.GetLastIndex(), IsResent: true, Payload: request.Append(nil),
+		RequestID: id, Previous: previous, AfterIndex: n.getReplica().state.Log.GetLastIndex(), IsResent: true, Payload: request.Append(nil),
 	}}
 }
 

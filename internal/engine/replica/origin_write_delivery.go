@@ -18,7 +18,7 @@ type admittedBatch struct {
 
 func (v *voter) confirmAdmittedBatches() {
 	r, l := v.replica, v.leader
-	for l != nil && len(l.uncommitted) > 0 && l.uncommitted[0].lastIndex <= r.Log.GetLastIndex() {
+	for l != nil && len(l.uncommitted) > 0 && l.uncommitted[0].lastIndex <= r.state.Log.GetLastIndex() {
 		r.engine.leadership.admission.RecordCommit(r.engine.clock.now, l.uncommitted[0].offsets)
 		l.uncommitted = l.uncommitted[1:]
 	}
@@ -33,12 +33,12 @@ func (v *voter) discardAdmittedBatches() {
 	}
 }
 
-// uplinkDelayUnit is the unit of the limits in hasUplinkRoom.
+// uplinkDelayUnit is the unit of the limits in hasUplinkCapacity.
 const uplinkDelayUnit = 400 * time.Millisecond
 
-// hasUplinkRoom bounds this node's unanswered proposals at all leaders, whose windows do not know this node's bandwidth.
-func (e *Engine) hasUplinkRoom(priority command.Priority) bool {
-	return e.origin.proposalWindow.HasRoom(e.clock.now, uplinkDelayUnit, [...]float64{
+// hasUplinkCapacity bounds this node's unanswered proposals at all leaders, whose windows do not know this node's bandwidth.
+func (e *Engine) hasUplinkCapacity(priority command.Priority) bool {
+	return e.origin.proposalWindow.HasCapacity(e.clock.now, uplinkDelayUnit, [...]float64{
 		command.UnpipelinedPriority: 5, command.PipelinedPriority: 4, command.BulkPriority: 3, command.LowPriority: 2.5,
 	}[priority])
 }
@@ -76,7 +76,7 @@ func (op *operation) getExpectedSize() int {
 	if op.request.IsBlind {
 		return op.request.GetSize()
 	}
-	return op.request.GetSize() + op.replica.engine.origin.recentExcess.GetMean(op.replica.engine.clock.now)
+	return op.request.GetSize() + op.replica.engine.origin.recentExpansion.GetMean(op.replica.engine.clock.now)
 }
 
 // recordDelivery measures the delay only while the node has enough writes to fill a link. Any other delay is a fault's.
@@ -84,7 +84,7 @@ func (op *operation) recordDelivery(committed *rangelog.Entry) {
 	e, leader := op.replica.engine, op.replica.writeTarget
 	e.origin.proposalWindow.ConfirmWrites(e.clock.now, op.offset)
 	if !op.request.IsBlind && !bytes.Equal(committed.Reply, replyLeaderOverloaded) {
-		e.origin.recentExcess.AddSample(e.clock.now, len(committed.Data)-op.request.GetSize())
+		e.origin.recentExpansion.AddSample(e.clock.now, len(committed.Data)-op.request.GetSize())
 	}
 	e.origin.proposalWindow.RecordDelay(op.getExpectedSize(), e.clock.now.Sub(op.firstSentAt))
 	if leader != nil && leader == op.firstTarget && e.origin.operationBytes > 2*policy.MinDeliveryWindow {

@@ -52,10 +52,10 @@ func TestStalledFeedDiscardsOldIntents(t *testing.T) {
 	voters[0].submitSet([]byte("active"))
 	c.runFor(time.Second)
 	r := holders[0].engine.replicas[0].Load()
-	require.NotEmpty(t, r.Intents)
-	position := r.Intents[0].Position
+	require.NotEmpty(t, r.state.Intents)
+	position := r.state.Intents[0].Position
 	c.runFor(maxIntentAge + time.Second)
 	assert.Nil(t, r.lease)
-	assert.Empty(t, r.Intents)
-	assert.False(t, r.MinLeasePosition.IsBefore(position), "log %v, MinLeasePosition %v, intent %v", r.Log.GetLast(), r.MinLeasePosition, position)
+	assert.Empty(t, r.state.Intents)
+	assert.False(t, r.state.MinLeasePosition.IsBefore(position), "log %v, MinLeasePosition %v, intent %v", r.state.Log.GetLast(), r.state.MinLeasePosition, position)
 }

@@ -31,27 +31,27 @@ type peer struct {
 	holderStream         *holderStream
 	subscribedRangeCount int           // The number of ranges to which this node subscribes there.
 	neededUntil          clock.Instant // Keeps the stream open, for liveness, without a subscription.
-	lease.ReplyTimes
-	EchoAt             clock.Instant // Of the latest reply, for liveness. Zero while there is no stream.
-	detector           policy.FailureDetector
-	returnedAt         clock.Instant // When it last answered after a timeout.
-	lastReplyAt        clock.Instant
-	replyDueAt         clock.Instant // The latest echo plus the longest round trip that leases allow.
-	gapEndsAt          clock.Instant // When the reply to the first request after this node's last pause is due.
-	lastFeedAt         clock.Instant
-	lastChunkAt        clock.Instant // When a snapshot chunk of the peer was last received or stored.
-	isLive             bool
-	wasLiveAtLastReply bool
-	queueDelay         time.Duration // By how much its last reply exceeded the round trip estimate.
-	silenceDetector
+	replyTimes           lease.ReplyTimes
+	EchoAt               clock.Instant // Of the latest reply, for liveness. Zero while there is no stream.
+	detector             policy.FailureDetector
+	returnedAt           clock.Instant // When it last answered after a timeout.
+	lastReplyAt          clock.Instant
+	replyDueAt           clock.Instant // The latest echo plus the longest round trip that leases allow.
+	gapEndsAt            clock.Instant // When the reply to the first request after this node's last pause is due.
+	lastFeedAt           clock.Instant
+	lastChunkAt          clock.Instant // When a snapshot chunk of the peer was last received or stored.
+	isLive               bool
+	wasLiveAtLastReply   bool
+	queueDelay           time.Duration // By how much its last reply exceeded the round trip estimate.
+	silence              silenceDetector
 	// releaseDelay is the time from the peer's proposals until this voter releases them.
-	releaseDelay  policy.Lead
-	health        health
-	stableSince   clock.Instant // The last change of isLive or health.
-	roundTrip     policy.RoundTrip
-	lead          policy.Lead // Of the entries that the peer proposes.
-	followerCount int         // The number of nodes that the peer feeds, as it last reported.
-	feedPath
+	releaseDelay              policy.Lead
+	health                    health
+	stableSince               clock.Instant // The last change of isLive or health.
+	roundTrip                 policy.RoundTrip
+	lead                      policy.Lead // Of the entries that the peer proposes.
+	followerCount             int         // The number of nodes that the peer feeds, as it last reported.
+	feedPath                  feedPath
 	transitPaths              []*transitPath // Of the entries that the peer proposes.
 	maxHolderRoundTrip        time.Duration
 	hasQueuedWrites           bool
@@ -123,7 +123,7 @@ func (e *Engine) getProposalOutbox(p *peer) *[]byte {
 	return outbox
 }
 
-func (e *Engine) getProposalDeadline() clock.Instant {
+func (e *Engine) getProposalFlushTime() clock.Instant {
 	if e.hasProposalOutput {
 		return e.proposalsSentAt.Add(min(e.flushInterval, maxProposalInterval))
 	}
@@ -162,7 +162,7 @@ func (e *Engine) keepConnected(p *peer, sequence uint64, channels ...transport.C
 }
 
 func (e *Engine) flushPeer(p *peer) {
-	if s := p.holderStream; s != nil && e.takeDeadline(&s.deadline, s.needsRenewal || e.leases.isAcknowledgementDue || p == e.self) {
+	if s := p.holderStream; s != nil && e.takeFlushTime(&s.flushDueAt, s.needsRenewal || e.leases.acknowledger.isDue || p == e.self) {
 		e.sendLeaseRequest(p)
 	}
 	e.sendOutbox(p, transport.RaftChannel)
@@ -171,17 +171,17 @@ func (e *Engine) flushPeer(p *peer) {
 		return
 	}
 	isRenewal := s.needsReport
-	if e.takeDeadline(&s.deadline, isRenewal || p == e.self) {
+	if e.takeFlushTime(&s.flushDueAt, isRenewal || p == e.self) {
 		e.sendLeaseReply(p)
 	}
-	if e.takeDeadline(&s.feedDeadline, isRenewal || len(p.outbox[transport.FeedChannel]) >= minEagerFeedBytes) {
+	if e.takeFlushTime(&s.feed.flushDueAt, isRenewal || len(p.outbox[transport.FeedChannel]) >= minEagerFeedBytes) {
 		e.sendOutbox(p, transport.FeedChannel)
 	}
 }
 
 // flushRequests sends commands and their replies without batching delay, and the proposals that are due.
 func (e *Engine) flushRequests(isFlushDue bool) {
-	if e.hasProposalOutput && isFlushDue || e.clock.now >= e.getProposalDeadline() {
+	if e.hasProposalOutput && isFlushDue || e.clock.now >= e.getProposalFlushTime() {
 		e.hasRequestOutput, e.hasProposalOutput, e.proposalsSentAt = true, false, e.clock.now
 	}
 	for e.hasRequestOutput {
@@ -204,9 +204,9 @@ func (e *Engine) receiveLeaseMessage(from *peer, d *message.Decoder) {
 		e.recordClockReference(from, reply)
 		e.receiveLeaseReply(from, reply, d)
 	case message.StreamResetKind:
-		if from.holderStream != nil && from.holderStream.GetToken() == d.ReadNumber() {
+		if from.holderStream != nil && from.holderStream.state.GetToken() == d.ReadNumber() {
 			// A voter closes the stream of a silent holder, so its grants may be older than the elapsed clock shows.
-			e.holder.DiscardGrants(&from.ReplyTimes, e.clock.now)
+			e.holder.DiscardGrants(&from.replyTimes, e.clock.now)
 			e.reopenHolderStream(from)
 		}
 	default:

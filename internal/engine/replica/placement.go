@@ -56,8 +56,8 @@ func (e *Engine) getNodeName(id topology.NodeID) string {
 func (r *replica) getKnownVoters() []topology.NodeID {
 	voters := append(make([]topology.NodeID, 0, 4*field.MaxVoterCount), r.engine.cluster.GetVoters(r.id)...)
 	voters = append(voters, r.getVoters()...)
-	for index := range r.Intents {
-		if restriction := r.Intents[index].Restriction; restriction != nil {
+	for index := range r.state.Intents {
+		if restriction := r.state.Intents[index].Restriction; restriction != nil {
 			voters = append(voters, restriction.Voters...)
 		}
 	}
@@ -86,7 +86,7 @@ func (r *replica) reconcileSubscriptions() {
 	r.updateVoterRole()
 	var voters []topology.NodeID
 	var flags message.SubscriptionFlags
-	if r.IsLoaded && r.IsCopyInEpoch() {
+	if r.state.IsLoaded && r.state.IsCopyInEpoch() {
 		flags = message.IsLoadedFlag
 	}
 	if r.voter != nil {
@@ -95,12 +95,12 @@ func (r *replica) reconcileSubscriptions() {
 	switch {
 	case !r.isLeaving() || slices.ContainsFunc(r.subscribers, func(s subscriber) bool { return s.flags&message.IsRequiredFlag != 0 }):
 		voters = r.getKnownVoters()
-	case r.IsLoaded && r.GetCommittedMembership().FindMember(e.self.id).Process == e.processID:
+	case r.state.IsLoaded && r.state.GetCommittedMembership().FindMember(e.self.id).Process == e.processID:
 		voters, flags = r.getKnownVoters(), flags|message.IsLeavingFlag
-	case r.IsLoaded && len(r.writes)+len(r.waiters) > 0: // Only this copy can tell their outcome.
+	case r.state.IsLoaded && len(r.writes)+len(r.waiters) > 0: // Only this copy can tell their outcome.
 		voters, flags = r.getKnownVoters(), flags|message.IsLeavingFlag
 		r.requestReconciliation()
-	case r.IsLoaded || len(r.voterSubscriptions) > 0 || r.orphanedPosition.Index != 0:
+	case r.state.IsLoaded || len(r.voterSubscriptions) > 0 || r.orphanedPosition.Index != 0:
 		r.discardIntents()
 		r.discardState()
 	}
@@ -117,13 +117,13 @@ func (r *replica) reconcileSubscriptions() {
 	})
 	for _, id := range voters {
 		p, flags := e.getPeer(id), flags
-		if r.voter != nil && r.IsLoaded && p != e.self && slices.Contains(r.getVoters(), id) {
+		if r.voter != nil && r.state.IsLoaded && p != e.self && slices.Contains(r.getVoters(), id) {
 			flags |= message.IsRequiredFlag
 		}
 		if l := r.findVoterSubscription(p); l == nil {
 			e.openHolderStream(p)
 			p.subscribedRangeCount++
-			r.voterSubscriptions = append(r.voterSubscriptions, voterSubscription{peer: p, Cover: lease.Cover{Voter: &p.ReplyTimes}, flags: flags})
+			r.voterSubscriptions = append(r.voterSubscriptions, voterSubscription{peer: p, Cover: lease.Cover{Voter: &p.replyTimes}, flags: flags})
 			r.resubscribe(p)
 		} else if l.flags != flags {
 			l.flags = flags
@@ -142,7 +142,7 @@ func (r *replica) updateRoutes() {
 
 // dependsOnPeer reports whether p feeds or leads the range, or nobody does.
 func (r *replica) dependsOnPeer(p *peer) bool {
-	return r.source == p && p != r.engine.self || r.source == nil || r.voter != nil && r.voter.leaderPeer == p
+	return r.follower.source == p && p != r.engine.self || r.follower.source == nil || r.voter != nil && r.voter.leaderPeer == p
 }
 
 // resubscribe starts the range on a stream that does not cover it yet.
@@ -161,31 +161,31 @@ func (r *replica) resubscribe(p *peer) {
 	} else {
 		r.writeSubscription(l)
 	}
-	if r.Acknowledged.Index != 0 {
-		r.writeHolderRecord(p, message.Acknowledge(r.Acknowledged))
+	if r.state.Acknowledged.Index != 0 {
+		r.writeHolderRecord(p, message.Acknowledge(r.state.Acknowledged))
 	}
 }
 
 // updateVoterRole starts the voter role when the committed log or the configuration assigns it, and ends it when nothing does.
 // A new voter has no Raft log, so it begins with recovery like one that lost its disk. The leader adds it after that.
 func (r *replica) updateVoterRole() {
-	if !r.IsLoaded || !r.IsCopyInEpoch() || r.Log.GetLast().IsBefore(r.removedAt) {
+	if !r.state.IsLoaded || !r.state.IsCopyInEpoch() || r.state.Log.GetLast().IsBefore(r.voterMetadata.removedAt) {
 		return
 	}
 	self := r.engine.self.id
-	isMember := slices.Contains(r.GetCommittedMembership().Voters, self)
+	isMember := slices.Contains(r.state.GetCommittedMembership().Voters, self)
 	isConfigured := slices.Contains(r.engine.cluster.GetVoters(r.id), self)
 	if r.voter != nil && (isMember || isConfigured) {
-		r.voter.pendingAddition = pendingAddition{wasAdded: isMember}
+		r.voter.addition = pendingAddition{wasAdded: isMember}
 	}
 	switch v := r.voter; {
-	case v != nil && v.epoch < r.Epoch, v == nil && r.isAcceptor():
+	case v != nil && v.epoch < r.state.Epoch, v == nil && r.isAcceptor():
 		r.joinEpoch()
 	case v == nil && (isMember || isConfigured):
-		r.createVoter(r.Epoch, recovery.Lost)
+		r.createVoter(r.state.Epoch, recovery.Lost)
 		r.stopObsoleteVoter()
-	case v == nil || isMember || r.GetCommittedMembership().RemovedVoter == self || isConfigured:
-	case slices.Contains(v.log.LatestVoters, self) && r.Log.GetLast().IsBefore(v.log.GetLast()):
+	case v == nil || isMember || r.state.GetCommittedMembership().RemovedVoter == self || isConfigured:
+	case slices.Contains(v.log.LatestVoters, self) && r.state.Log.GetLast().IsBefore(v.log.GetLast()):
 	case r.isRemovalPending(), v.awaitLateAddition():
 		r.requestReconciliation()
 	default:
@@ -195,8 +195,8 @@ func (r *replica) updateVoterRole() {
 
 // isRemovalPending reports whether the release of an entry may still need this voter.
 func (r *replica) isRemovalPending() bool {
-	for index := r.Visible.Index; index <= r.Log.GetLastIndex(); index++ {
-		if slices.Contains(r.GetMembership(index).Voters, r.engine.self.id) {
+	for index := r.state.Visible.Index; index <= r.state.Log.GetLastIndex(); index++ {
+		if slices.Contains(r.state.GetMembership(index).Voters, r.engine.self.id) {
 			return true
 		}
 	}

@@ -40,7 +40,7 @@ func prefetchVotersAhead(voters []*voter, index int) {
 	prefetchReplicas(replicas)
 	for _, v := range voters {
 		cpucache.PrefetchTail(v.log.Entries, 8)
-		v.PrefetchAcks()
+		v.releaseTracker.PrefetchAcks()
 		if v.raft != nil && (v.isRaftDirty || len(v.proposals) > 0) {
 			cpucache.Prefetch(v.raft)
 			cpucache.Prefetch(v.leader)
@@ -49,8 +49,8 @@ func prefetchVotersAhead(voters []*voter, index int) {
 	}
 	for _, v := range voters {
 		r := v.replica
-		prefetchEntry(&v.log.Log, r.Log.GetLastIndex()+1)
-		prefetchEntry(&r.Log, r.ReleasedIndex+1)
+		prefetchEntry(&v.log.Log, r.state.Log.GetLastIndex()+1)
+		prefetchEntry(&r.state.Log, r.state.ReleasedIndex+1)
 		cpucache.PrefetchSlice(r.subscribers)
 		if v.raft != nil && (v.isRaftDirty || len(v.proposals) > 0) {
 			v.raft.PrefetchState()
@@ -65,18 +65,18 @@ func prefetchReplicas(replicas []*replica) {
 	}
 	for _, r := range replicas {
 		r.promises.PrefetchPromises()
-		cpucache.PrefetchTail(r.Log.Entries, 8)
-		cpucache.PrefetchSlice(r.Intents[:min(len(r.Intents), 1)])
+		cpucache.PrefetchTail(r.state.Log.Entries, 8)
+		cpucache.PrefetchSlice(r.state.Intents[:min(len(r.state.Intents), 1)])
 		cpucache.PrefetchSlice(r.waiters[:min(len(r.waiters), 1)])
-		cpucache.PrefetchStart(r.BaseMembership)
+		cpucache.PrefetchStart(r.state.BaseMembership)
 		if v := r.voter; v != nil {
 			cpucache.PrefetchPrefix(v, unsafe.Offsetof(v.recovery))
 		}
 	}
 	for _, r := range replicas {
-		if r.Visible.Index < r.ReleasedIndex {
-			prefetchEntry(&r.Log, r.Visible.Index+1)
-			prefetchEntry(&r.Log, r.ReleasedIndex)
+		if r.state.Visible.Index < r.state.ReleasedIndex {
+			prefetchEntry(&r.state.Log, r.state.Visible.Index+1)
+			prefetchEntry(&r.state.Log, r.state.ReleasedIndex)
 		}
 		if len(r.waiters) > 0 {
 			cpucache.Prefetch(r.waiters[0])
@@ -126,23 +126,23 @@ func prefetchRecipients(replicas []*replica, from *peer, channel transport.Chann
 		cpucache.Prefetch(r)
 	}
 	for _, r := range replicas {
-		r.tail.PrefetchSlots()
+		r.follower.tail.PrefetchSlots()
 		if v := r.voter; channel == transport.LeaseChannel {
 			cpucache.PrefetchSlice(r.voterSubscriptions)
-			cpucache.PrefetchTail(r.Intents, 1)
+			cpucache.PrefetchTail(r.state.Intents, 1)
 			r.promises.PrefetchPromises()
 		} else if channel == transport.FeedChannel {
-			cpucache.PrefetchTail(r.Log.Entries, 0)
-			cpucache.PrefetchSlice(r.Intents[:min(len(r.Intents), 2)])
+			cpucache.PrefetchTail(r.state.Log.Entries, 0)
+			cpucache.PrefetchSlice(r.state.Intents[:min(len(r.state.Intents), 2)])
 		} else if v != nil {
 			cpucache.PrefetchPrefix(v, unsafe.Offsetof(v.recovery))
-			cpucache.PrefetchStart(r.BaseMembership)
+			cpucache.PrefetchStart(r.state.BaseMembership)
 		}
 	}
 	for _, r := range replicas {
-		r.tail.PrefetchEntries()
+		r.follower.tail.PrefetchEntries()
 		if v := r.voter; channel == transport.RaftChannel && r.isVoting() {
-			v.PrefetchAcks()
+			v.releaseTracker.PrefetchAcks()
 			cpucache.Prefetch(v.raft)
 			cpucache.PrefetchStart(v.leader)
 		}

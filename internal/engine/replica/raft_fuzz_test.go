@@ -91,7 +91,7 @@ func (g *inputGenerator) mutateBytes(valid []byte) []byte {
 func (g *inputGenerator) drawBase(n *testNode) (storage.LogBase, uint64) {
 	v := n.getVoter()
 	if v == nil {
-		return storage.LogBase{Position: n.getReplica().Log.GetLast(), Voters: n.getReplica().getVoters()}, n.getReplica().leaderTerm
+		return storage.LogBase{Position: n.getReplica().state.Log.GetLast(), Voters: n.getReplica().getVoters()}, n.getReplica().leaderTerm
 	}
 	return v.log.GetBase(v.log.GetLastIndex() - uint64(min(drawElement(g, 0, 0, 1, 2, 100), len(v.log.Entries)))), v.getTerm()
 }
@@ -244,7 +244,7 @@ func (g *inputGenerator) runStoredState() {
 		})
 		isStateMutated := g.drawInteger(3) == 2
 		if isStateMutated {
-			encoded := g.mutateBytes(rangelog.Metadata{Membership: &rangelog.Membership{Voters: g.mutateVoters(base.Voters)}, Lineage: n.getReplica().Lineage.GetPrefix(base.Position)}.Encode())
+			encoded := g.mutateBytes(rangelog.Metadata{Membership: &rangelog.Membership{Voters: g.mutateVoters(base.Voters)}, Lineage: n.getReplica().state.Lineage.GetPrefix(base.Position)}.Encode())
 			update := storage.Update{Applied: g.mutatePosition(base.Position), Metadata: encoded}
 			g.requireNoError(n.store.Apply([]storage.Update{drawElement(g, update, update, storage.Update{Clear: true})}))
 		}

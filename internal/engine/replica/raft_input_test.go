@@ -107,7 +107,7 @@ func TestCommitIndexBeyondJustTruncatedLogMarksLogLost(t *testing.T) {
 	v.processReady()
 	to.receiveRaftMessage(from, shortAppend)
 	to.receiveRaftMessage(from, &pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: shortAppend.Term, Commit: new(last.Index + 3)})
-	if !to.getReplica().isLogLost {
+	if !to.getReplica().voterMetadata.isLogLost {
 		t.Fatal("isLogLost is false after a commit index beyond the log")
 	}
 }

@@ -34,17 +34,17 @@ func (v *voter) receiveRaftMessage(m *consensus.Message) {
 	r, e := v.replica, v.replica.engine
 	switch m.Type {
 	case consensus.VoteResponse:
-		if e.clock.now.Sub(v.candidacyStartedAt) > e.timing.GetMaxCandidacy() {
+		if e.clock.now.Sub(v.election.candidacy.startedAt) > e.timing.GetMaxCandidacy() {
 			return // Rule R6: the voter may have lost its disk since, and voted again.
 		}
-		if v.isCandidacyAbandoned {
+		if v.election.candidacy.isAbandoned {
 			return // A winner's log would be longer than that of the next candidate, which would unseat it and lose.
 		}
 		if m.IsRejected && m.Term == v.getTerm() {
 			v.receiveRejection(e.getPeer(m.From))
 		}
 	case consensus.TimeoutNow:
-		v.deferralEndsAt = 0
+		v.election.deferralEndsAt = 0
 		if !v.resumeAppends() {
 			return
 		}
@@ -140,7 +140,7 @@ func (v *voter) conflictsWithCommitted(m *consensus.Message) bool {
 
 // acceptsTerm reports whether a running voter of the epoch of term is here.
 func (r *replica) acceptsTerm(term uint64) bool {
-	return r.isVoting() && lineage.GetEpoch(term) == r.Epoch
+	return r.isVoting() && lineage.GetEpoch(term) == r.state.Epoch
 }
 
 func (e *Engine) receiveVoterRecords(from *peer, d *message.Decoder) {
@@ -177,13 +177,13 @@ func (r *replica) receiveVoterRecord(from *peer, d *message.Decoder, grantAges m
 			})
 		}
 	case message.RecoveryQueryKind:
-		if query := d.ReadRecoveryQuery(); d.IsValid() && query.Epoch <= r.Epoch {
+		if query := d.ReadRecoveryQuery(); d.IsValid() && query.Epoch <= r.state.Epoch {
 			r.receiveRecoveryQuery(from, query)
 		}
 	case message.RecoveryAnswerKind:
 		answer := d.ReadRecoveryAnswer(from.id)
-		isValid := d.IsValid() && !e.receiveProbeAnswer(from, answer.Nonce) && !r.ancestry.DivergesFrom(answer.Ancestry) && r.acceptsMessage(from.id, validateRecoveryAnswer(answer))
-		if isValid && lineage.GetEpoch(answer.Term) == r.Epoch && !r.isVoting() && r.voter != nil && r.acceptsMessage(from.id, r.voter.validateRecoveredLog(answer)) {
+		isValid := d.IsValid() && !e.receiveProbeAnswer(from, answer.Nonce) && !r.epochs.ancestry.DivergesFrom(answer.Ancestry) && r.acceptsMessage(from.id, validateRecoveryAnswer(answer))
+		if isValid && lineage.GetEpoch(answer.Term) == r.state.Epoch && !r.isVoting() && r.voter != nil && r.acceptsMessage(from.id, r.voter.validateRecoveredLog(answer)) {
 			r.voter.receiveRecoveryAnswer(answer)
 		}
 	default:

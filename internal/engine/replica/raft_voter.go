@@ -21,8 +21,8 @@ import (
 // liveness of node pairs, so an idle range costs nothing.
 type voter struct {
 	// A holder's acknowledgement reads only the first two fields.
-	raft *consensus.Node // Nil while recovering (rule R6), and after removal.
-	lease.ReleaseTracker
+	raft           *consensus.Node // Nil while recovering (rule R6), and after removal.
+	releaseTracker lease.ReleaseTracker
 
 	replica     *replica
 	epoch       lineage.Epoch
@@ -41,13 +41,13 @@ type voter struct {
 	proposals        []*proposal
 	leader           *leader
 	recovery         *recoveryState
-	election
+	election         election
 
 	recoveredAt      clock.Instant
 	requiredPosition storage.Position // See recovery.Decision.
 	lastCopyCheck    copyCheckInput
 	witnessLease     witnessLease
-	pendingAddition
+	addition         pendingAddition
 }
 
 func (r *replica) isVoting() bool { return r.voter != nil && r.voter.raft != nil }
@@ -67,11 +67,11 @@ func (v *voter) startRaft() {
 		return
 	}
 	v.raft, v.recovery, v.appliedIndex, v.appliedVoters = node, nil, v.log.Base.Index, v.log.BaseVoters
-	v.roleTerm = v.getTerm()
+	v.election.roleTerm = v.getTerm()
 	r.setBlockage(recovery.Blockage{})
 	r.startWitnessLease()
 	v.coverSubscribers()
-	v.observeTerm(r.minTerm)
+	v.observeTerm(r.voterMetadata.minTerm)
 	v.markDirty()
 	r.requestReconciliation()
 }
@@ -87,13 +87,13 @@ func (v *voter) stopRaft() {
 func (v *voter) remove() {
 	r := v.replica
 	v.stopRaft()
-	r.voter, r.DurableIndex, r.compactableIndex = nil, 0, 0
-	r.removedAt, r.successors, r.isLogLost = r.Log.GetLast(), r.getVoters(), false
+	r.voter, r.state.DurableIndex, r.compactableIndex = nil, 0, 0
+	r.voterMetadata.removedAt, r.voterMetadata.successors, r.voterMetadata.isLogLost = r.state.Log.GetLast(), r.getVoters(), false
 	if !r.isFenced() {
 		r.setBlockage(recovery.Blockage{})
 	}
 	r.engine.queueLogUpdate(&storage.LogUpdate{Range: r.id, Clear: true}, nil)
-	r.compactLog(r.StoredIndex)
+	r.compactLog(r.state.StoredIndex)
 }
 
 // markDirty schedules step after an input to Raft.
@@ -176,7 +176,7 @@ func (v *voter) recordReady(ready *consensus.Ready) {
 		r.updateWitnessLease()
 		r.requestReconciliation()
 	}
-	if v.appliedIndex = ready.AppliedIndex; len(ready.Entries) > 0 || v.appliedIndex > r.Log.GetLastIndex() {
+	if v.appliedIndex = ready.AppliedIndex; len(ready.Entries) > 0 || v.appliedIndex > r.state.Log.GetLastIndex() {
 		r.scheduleTick()
 	}
 }
@@ -242,7 +242,7 @@ func (v *voter) runTick() (isActive bool) {
 	if v.isStopped() {
 		return false
 	}
-	if r := v.replica; r.IsLoaded && r.GetCommittedMembership().IsAwaitingQuorum && lineage.GetEpoch(r.Visible.Term) == v.epoch {
+	if r := v.replica; r.state.IsLoaded && r.state.GetCommittedMembership().IsAwaitingQuorum && lineage.GetEpoch(r.state.Visible.Term) == v.epoch {
 		r.raiseFence(v.epoch+1, recovery.Blockage{Cause: recovery.StoppedByOperator})
 		return false
 	}
@@ -265,11 +265,11 @@ func (v *voter) runTick() (isActive bool) {
 	if v.isRaftDirty {
 		v.processReady()
 	}
-	isActive = v.replica.ReleasedIndex < v.replica.Log.GetLastIndex()
+	isActive = v.replica.state.ReleasedIndex < v.replica.state.Log.GetLastIndex()
 	if isActive && v.isExpiryNear() {
 		v.requestStep()
 	}
-	if v.appliedIndex > v.replica.Log.GetLastIndex() && v.replica.IsLoaded {
+	if v.appliedIndex > v.replica.state.Log.GetLastIndex() && v.replica.state.IsLoaded {
 		v.requestStep() // The committed log was stopped.
 		isActive = true
 	}
@@ -289,11 +289,11 @@ func (v *voter) runTick() (isActive bool) {
 // could disagree on the voter set after the leader's failure, and no election would succeed.
 func (v *voter) learnVoterChange() {
 	r := v.replica
-	if slices.Equal(v.appliedVoters, v.log.LatestVoters) || !r.IsLoaded {
+	if slices.Equal(v.appliedVoters, v.log.LatestVoters) || !r.state.IsLoaded {
 		return
 	}
 	for _, next := range v.log.GetEntriesAfter(v.log.HardState.Commit) {
-		if next.Kind == rangelog.VoterEntry && r.Log.HasPosition(next.Position) {
+		if next.Kind == rangelog.VoterEntry && r.state.Log.HasPosition(next.Position) {
 			var leaderID topology.NodeID
 			if v.leaderPeer != nil {
 				leaderID = v.leaderPeer.id

@@ -59,7 +59,7 @@ func (r *replica) addWaiter(op *operation) {
 
 // notifyWaiters continues the operations whose target is visible, or has proved not to be in the log.
 func (r *replica) notifyWaiters() {
-	for len(r.waiters) > 0 && r.IsLoaded && r.install == nil && !r.Visible.IsBefore(r.waiters[0].target) {
+	for len(r.waiters) > 0 && r.state.IsLoaded && r.follower.install == nil && !r.state.Visible.IsBefore(r.waiters[0].target) {
 		op := r.waiters[0]
 		r.waiters.removeOperation(op)
 		if op.needsEntry {

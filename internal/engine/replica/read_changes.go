@@ -43,19 +43,19 @@ type Snapshot struct {
 func (e *Engine) OpenSnapshot(rangeID topology.RangeID, after storage.Position, done func(Snapshot)) {
 	e.readClock()
 	r := e.replicas[rangeID].Load()
-	if r == nil || r.getLeasedView() == nil || r.Visible.Index < r.ConsistentFrom.Index || !e.clock.expiryTime.IsBounded() {
+	if r == nil || r.getLeasedView() == nil || r.state.Visible.Index < r.state.ConsistentFrom.Index || !e.clock.expiryTime.IsBounded() {
 		done(Snapshot{Range: rangeID})
 		return
 	}
-	relation := r.LocatePosition(after)
+	relation := r.state.LocatePosition(after)
 	// The reader's position was visible before this call, so with a lease it is committed or announced here (rule R3).
-	isAnnounced := slices.ContainsFunc(r.Intents, func(known rangelog.Intent) bool { return known.Position == after })
+	isAnnounced := slices.ContainsFunc(r.state.Intents, func(known rangelog.Intent) bool { return known.Position == after })
 	isReplaced := relation == lineage.Conflicting || relation == lineage.Ahead && !isAnnounced
-	if isReplaced || after.Index > r.Visible.Index {
+	if isReplaced || after.Index > r.state.Visible.Index {
 		done(Snapshot{Range: rangeID, IsReplaced: isReplaced})
 		return
 	}
-	opened := Snapshot{Range: rangeID, Position: r.Visible, LatestTime: e.clock.expiryTime.Latest}
+	opened := Snapshot{Range: rangeID, Position: r.state.Visible, LatestTime: e.clock.expiryTime.Latest}
 	if relation == lineage.Contained {
 		opened.KnownIndex = after.Index
 	}

@@ -15,13 +15,13 @@ func TestSnapshotTellsALaterPositionFromAnotherHistory(t *testing.T) {
 	holder := c.nodes[testVoterCount]
 	r := holder.getReplica()
 	holder.submitWrite(func([]byte, bool) {})
-	c.runUntil("an intent", func() bool { return len(r.Intents) > 0 })
+	c.runUntil("an intent", func() bool { return len(r.state.Intents) > 0 })
 	wall := clock.Interval{Earliest: 1.8e18, Latest: 1.8e18}
 	holder.engine.clock.quorum.SetEstimate(clock.Estimate{At: c.now, Causal: wall, Symmetric: wall})
-	announced := r.Intents[0].Position
+	announced := r.state.Intents[0].Position
 	for position, expected := range map[storage.Position]bool{
 		announced: false,
-		{Term: announced.Term + 1, Index: r.Visible.Index}:                      true,
+		{Term: announced.Term + 1, Index: r.state.Visible.Index}:                true,
 		{Term: lineage.Epoch(1).GetFirstTerm() + 1, Index: announced.Index + 9}: true,
 	} {
 		var results []Snapshot

@@ -159,7 +159,7 @@ func (e *Engine) startLargeLoad() {
 		loads := e.origin.largeLoads[0]
 		e.origin.largeLoads[0], e.origin.largeLoads = nil, e.origin.largeLoads[1:]
 		read, isRead := loads[0].(*readLoad)
-		if isRead && read.op.sender != nil && !e.hasRoomForLargeReply(read.op.sender) {
+		if isRead && read.op.sender != nil && !e.hasCapacityForLargeReply(read.op.sender) {
 			read.op.finish(replyTooManyLargeReplies, message.Refused)
 		}
 		if !isRead || read.op.done != nil {

@@ -39,10 +39,10 @@ type slowRead struct {
 
 // findWaitCause returns why the entry after the visible prefix is not visible.
 func (r *replica) findWaitCause() waitCause {
-	switch next := r.Visible.Index + 1; {
-	case next > r.Log.GetLastIndex() && next <= r.ReleasedIndex:
+	switch next := r.state.Visible.Index + 1; {
+	case next > r.state.Log.GetLastIndex() && next <= r.state.ReleasedIndex:
 		return missingEntry
-	case next <= r.ReleasedIndex && r.promises.IsShowable(r.Log.GetEntry(next)):
+	case next <= r.state.ReleasedIndex && r.promises.IsShowable(r.state.Log.GetEntry(next)):
 		return uncertainTime
 	case 2*r.promises.CountReleases(next) >= len(r.getVoters()):
 		return splitPromises
@@ -92,5 +92,5 @@ func (e *Engine) logSlowReadsIfDue() {
 	}
 	r := e.getReplica(slowest.rangeID)
 	e.logger.Info("slow reads", "count", slowest.count, "max_wait", slowest.wait.Round(time.Millisecond), "cause", slowest.cause,
-		"range", r.id, "leader", getName(r.leaderHint), "source", getName(r.source))
+		"range", r.id, "leader", getName(r.leaderHint), "source", getName(r.follower.source))
 }

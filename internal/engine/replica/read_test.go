@@ -22,10 +22,10 @@ func TestWaitingReadsCostAConstantEach(t *testing.T) {
 	e.options.MemoryBytes = 1 << 30
 	read, err := command.Parse(2, [][]byte{[]byte("GET"), []byte("waiting")})
 	require.NoError(t, err)
-	position := storage.Position{Term: r.Log.GetLast().Term, Index: r.Log.GetLastIndex() + 100}
+	position := storage.Position{Term: r.state.Log.GetLast().Term, Index: r.state.Log.GetLastIndex() + 100}
 	pending, err := rangelog.DecodeEntry(position, rangelog.EncodeCommand(rangelog.RequestID{}, rangelog.Schedule{}, nil, []storage.Write{{Key: read.Keys[0]}}))
 	require.NoError(t, err)
-	r.InsertIntent(rangelog.Intent{Position: position, Keys: pending.Keys, SeenAt: c.now})
+	r.state.InsertIntent(rangelog.Intent{Position: position, Keys: pending.Keys, SeenAt: c.now})
 	r.markChanged()
 
 	startTime, timeoutCount := time.Now(), 0

@@ -14,13 +14,13 @@ import (
 )
 
 func (r *replica) publishView() {
-	if !r.IsLoaded || r.install != nil {
+	if !r.state.IsLoaded || r.follower.install != nil {
 		if r.view.Load().Generation != 0 {
 			r.view.Store(&lease.View{})
 		}
 		return
 	}
-	r.view.Store(lease.BuildView(&r.ReplicaState, r.lease, r.promises.Postponement, r.generation))
+	r.view.Store(lease.BuildView(&r.state, r.lease, r.promises.Postponement, r.generation))
 }
 
 // loadRecords reads the keys as of visibleIndex. It fails if the store has moved past that index meanwhile, or if

@@ -40,7 +40,7 @@ func (v *voter) restartRecovery(logState recovery.State) {
 // markLogLost makes the voter recover as one whose log lacks something that it has acknowledged.
 func (v *voter) markLogLost() {
 	r := v.replica
-	r.isLogLost = true
+	r.voterMetadata.isLogLost = true
 	r.saveVoterMetadata(nil)
 	if v.recovery == nil || v.recovery.GetLogState() == recovery.Intact {
 		r.engine.counters.LostLogCount++
@@ -60,8 +60,8 @@ func (v *voter) markLogSuperseded(known recovery.Generation) {
 // rebaseOnStore replaces a log that ends before the stored state by an empty one that starts there.
 func (v *voter) rebaseOnStore() {
 	r := v.replica
-	if r.IsLoaded && r.DurableIndex >= r.Log.Base.Index && v.log.GetLast().IsBefore(r.Log.GetPosition(r.DurableIndex)) {
-		v.resetLog(r.Log.GetPosition(r.DurableIndex), r.GetMembership(r.DurableIndex).Voters)
+	if r.state.IsLoaded && r.state.DurableIndex >= r.state.Log.Base.Index && v.log.GetLast().IsBefore(r.state.Log.GetPosition(r.state.DurableIndex)) {
+		v.resetLog(r.state.Log.GetPosition(r.state.DurableIndex), r.state.GetMembership(r.state.DurableIndex).Voters)
 	}
 }
 
@@ -102,10 +102,10 @@ func (v *voter) startRoundIfDue() {
 	r, e, state := v.replica, v.replica.engine, v.recovery
 	if state.GetLogState() != recovery.Intact {
 		// The keys come first, through the feed, so that only the end of the log is fetched.
-		if r.isSnapshotPending || v.log.Base.Index == 0 && (!r.IsLoaded || !r.hasDurableIndex(r.Log.Base.Index)) {
+		if r.follower.isSnapshotPending || v.log.Base.Index == 0 && (!r.state.IsLoaded || !r.hasDurableIndex(r.state.Log.Base.Index)) {
 			return
 		}
-		r.hasDurableIndex(r.StoredIndex)
+		r.hasDurableIndex(r.state.StoredIndex)
 	}
 	if e.tickBudget.recoveries <= 0 || !state.IsRoundDue(e.clock.reading) || !r.admitStart() {
 		return
@@ -116,7 +116,7 @@ func (v *voter) startRoundIfDue() {
 	if e.clock.wall.IsBounded() {
 		minGeneration = recovery.Generation(max(e.clock.wall.Earliest, 0) / int64(time.Millisecond))
 	}
-	generation := state.ProposeGeneration(&r.proposals, r.generations[e.self.id], minGeneration)
+	generation := state.ProposeGeneration(&r.voterMetadata.proposals, r.voterMetadata.generations[e.self.id], minGeneration)
 	if generation == 0 {
 		v.sendRecoveryQueries(0)
 		return
@@ -133,7 +133,7 @@ func (v *voter) startRoundIfDue() {
 // sendRecoveryQueries starts a round. A zero generation asks only for a confirmation of this voter's own log.
 func (v *voter) sendRecoveryQueries(generation recovery.Generation) {
 	r, e := v.replica, v.replica.engine
-	query := message.RecoveryQuery{Nonce: e.options.Random.Uint64(), Epoch: r.Epoch, Generation: generation, Last: recovery.MaxPosition}
+	query := message.RecoveryQuery{Nonce: e.options.Random.Uint64(), Epoch: r.state.Epoch, Generation: generation, Last: recovery.MaxPosition}
 	v.recovery.StartRound(e.clock.now, query.Nonce)
 	for _, id := range r.getKnownVoters() {
 		if id != e.self.id {
@@ -198,7 +198,7 @@ func (v *voter) requestChunkIfDue() {
 	source, last := state.RequestChunk(e.clock.now, nonce)
 	r.setBlockage(recovery.Blockage{})
 	r.sendVoterRecord(e.getPeer(source), message.RecoveryQuery{
-		Nonce: nonce, Epoch: r.Epoch, Generation: state.GetProposedGeneration(), Last: last, DurableIndex: r.DurableIndex,
+		Nonce: nonce, Epoch: r.state.Epoch, Generation: state.GetProposedGeneration(), Last: last, DurableIndex: r.state.DurableIndex,
 		MaxEntryBytes: state.GetChunkBytes(min(e.options.MaxBatchBytes, initialRecoveryChunkBytes)),
 	})
 }
@@ -263,7 +263,7 @@ func (v *voter) isRecoveryOutdated() bool {
 func (v *voter) writeRecoveredLog() {
 	r := v.replica
 	v.recovery.MarkStoring()
-	r.isLogLost, r.proposals = false, recovery.Proposals{}
+	r.voterMetadata.isLogLost, r.voterMetadata.proposals = false, recovery.Proposals{}
 	base := v.log.GetBase(v.log.Base.Index)
 	r.engine.queueLogUpdate(&storage.LogUpdate{
 		Range: r.id, Clear: true, Base: &base, Entries: consensus.BuildLogEntries(v.log.Entries), HardState: v.log.HardState,

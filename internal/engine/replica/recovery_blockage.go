@@ -37,9 +37,9 @@ func (e *Engine) describeBlockage(blockage recovery.Blockage) string {
 // sends it the keys.
 func (r *replica) checkMissingCopy() {
 	e, v := r.engine, r.voter
-	lacksKeys := !r.IsLoaded || !r.IsCopyInEpoch() || v != nil && !v.isStopped() && r.Log.GetLastIndex() < v.log.Base.Index
+	lacksKeys := !r.state.IsLoaded || !r.state.IsCopyInEpoch() || v != nil && !v.isStopped() && r.state.Log.GetLastIndex() < v.log.Base.Index
 	var holder *subscriber
-	expectsSnapshot := r.isSnapshotPending && (!r.hasRefusedOlderCopy || r.orphanedPosition.Index == 0)
+	expectsSnapshot := r.follower.isSnapshotPending && (!r.hasRefusedOlderCopy || r.orphanedPosition.Index == 0)
 	if lacksKeys && !expectsSnapshot && r.getFeedLag() > e.timing.Period && (v != nil || slices.Contains(e.cluster.GetVoters(r.id), e.self.id)) {
 		for index := range r.subscribers {
 			if next := &r.subscribers[index]; holder == nil || holder.report.Position.IsBefore(next.report.Position) {

@@ -37,6 +37,6 @@ func TestPersistentBlockageIsLogged(t *testing.T) {
 	require.Equal(t, 1, strings.Count(c.logOutput.String(), "a range is blocked"))
 
 	r := restarted.getReplica()
-	r.raiseFence(r.Epoch+1, recovery.Blockage{Cause: recovery.StoppedByOperator})
+	r.raiseFence(r.state.Epoch+1, recovery.Blockage{Cause: recovery.StoppedByOperator})
 	require.Equal(t, 2, strings.Count(c.logOutput.String(), "a range is blocked"), "a fence is logged without a delay")
 }

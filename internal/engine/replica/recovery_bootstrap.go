@@ -23,7 +23,7 @@ func (e *Engine) Bootstrap(done func()) {
 		}
 		v := r.createVoter(0, recovery.Lost)
 		v.resetLog(initialPosition, voters)
-		if !r.IsLoaded && r.install == nil {
+		if !r.state.IsLoaded && r.follower.install == nil {
 			r.createInitialState(voters)
 		}
 		v.writeRecoveredLog()

@@ -24,7 +24,7 @@ func TestRaftMessageNeedsASubscriptionOfTheSameEpoch(t *testing.T) {
 		v.processReady()
 		return v.getTerm() == term
 	}
-	r.ancestry, r.findSubscriber(from).report.Ancestry = lineage.Ancestry{1}, lineage.Ancestry{1}
+	r.epochs.ancestry, r.findSubscriber(from).report.Ancestry = lineage.Ancestry{1}, lineage.Ancestry{1}
 	require.True(t, acceptsHeartbeat())
 	r.findSubscriber(from).report.Ancestry = lineage.Ancestry{2}
 	require.False(t, acceptsHeartbeat())
@@ -37,7 +37,7 @@ func TestHolderIgnoresTheCoverOfADivergentEpoch(t *testing.T) {
 		c := newTestCluster(t)
 		source, holder := c.findNode(consensus.Follower), c.nodes[testVoterCount]
 		r, p := holder.getReplica(), holder.engine.getPeer(source.id)
-		r.ancestry, source.getReplica().ancestry = lineage.Ancestry{1}, lineage.Ancestry{ballot}
+		r.epochs.ancestry, source.getReplica().epochs.ancestry = lineage.Ancestry{1}, lineage.Ancestry{ballot}
 		r.setCover(p, false, 0)
 		source.getVoter().coverSubscribers()
 		for range 20 {
@@ -49,16 +49,16 @@ func TestHolderIgnoresTheCoverOfADivergentEpoch(t *testing.T) {
 
 func TestEntryAtTheRaftBaseNeedsNoPromise(t *testing.T) {
 	n := newTestCluster(t).findNode(consensus.Follower)
-	r, last := n.getReplica(), n.getReplica().Log.GetLast()
+	r, last := n.getReplica(), n.getReplica().state.Log.GetLast()
 	next, err := rangelog.DecodeEntry(storage.Position{Term: last.Term, Index: last.Index + 1}, rangelog.EncodeCommand(rangelog.RequestID{}, rangelog.Schedule{VisibleAt: 1e9}, nil, nil))
 	require.NoError(t, err)
 	r.appendCommitted(next)
 	r.raiseReleasedIndex(next.Index)
 	r.advanceVisibility()
-	require.Equal(t, last, r.Visible)
+	require.Equal(t, last, r.state.Visible)
 	n.getVoter().resetLog(next.Position, r.getVoters())
 	r.advanceVisibility()
-	require.Equal(t, next.Position, r.Visible)
+	require.Equal(t, next.Position, r.state.Visible)
 	r.compactLog(next.Index)
 	require.NotPanics(t, r.sampleLead)
 }
@@ -73,9 +73,9 @@ func TestRecoveryIgnoresAnswersOfADivergentEpoch(t *testing.T) {
 		n.log.Reopen(false)
 		c.requireNoError(n.startEngine())
 		for _, other := range c.nodes {
-			other.getReplica().ancestry = lineage.Ancestry{ballot}
+			other.getReplica().epochs.ancestry = lineage.Ancestry{ballot}
 		}
-		n.getReplica().ancestry = lineage.Ancestry{1}
+		n.getReplica().epochs.ancestry = lineage.Ancestry{1}
 		require.False(t, n.getReplica().isVoting())
 		c.runFor(10 * time.Second)
 		require.Equal(t, isRecovered, n.getReplica().isVoting(), "ballot %d", ballot)

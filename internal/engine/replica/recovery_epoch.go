@@ -23,20 +23,22 @@ type epochState struct {
 }
 
 // isFenced reports whether this node must not be a voter in the latest epoch that has begun.
-func (r *replica) isFenced() bool { return r.minEpoch > r.Epoch }
+func (r *replica) isFenced() bool { return r.voterMetadata.minEpoch > r.state.Epoch }
 
 // isStopped reports whether the voter only keeps its log, from which an operator may still resume the range.
-func (v *voter) isStopped() bool { return v.epoch < max(v.replica.Epoch, v.replica.minEpoch) }
+func (v *voter) isStopped() bool {
+	return v.epoch < max(v.replica.state.Epoch, v.replica.voterMetadata.minEpoch)
+}
 
 // raiseFence durably ends this node's part as a voter in the epochs below minEpoch.
 func (r *replica) raiseFence(minEpoch lineage.Epoch, cause recovery.Blockage) {
-	if minEpoch <= r.minEpoch {
+	if minEpoch <= r.voterMetadata.minEpoch {
 		return
 	}
 	if !r.isFenced() {
-		r.fenceCause = cause
+		r.voterMetadata.fenceCause = cause
 	}
-	r.minEpoch, r.acceptedFence = minEpoch, nil
+	r.voterMetadata.minEpoch, r.epochs.acceptedFence = minEpoch, nil
 	r.saveVoterMetadata(nil)
 	r.reportCopy()
 	r.stopObsoleteVoter()
@@ -47,25 +49,25 @@ func (r *replica) stopObsoleteVoter() {
 		v.restartRecovery(recovery.Intact)
 	}
 	if r.isFenced() && (r.voter != nil || slices.Contains(r.engine.cluster.GetVoters(r.id), r.engine.self.id)) {
-		r.setBlockage(r.fenceCause)
+		r.setBlockage(r.voterMetadata.fenceCause)
 		r.logBlockage()
 	}
 }
 
 // isCurrentEpoch compares ballot only if both ballots are known.
 func (r *replica) isCurrentEpoch(epoch lineage.Epoch, ballot lineage.Ballot) bool {
-	return epoch == r.Epoch && (ballot == 0 || len(r.ancestry) == 0 || ballot == r.ancestry.GetBallot())
+	return epoch == r.state.Epoch && (ballot == 0 || len(r.epochs.ancestry) == 0 || ballot == r.epochs.ancestry.GetBallot())
 }
 
 // compareEpochs tells the holder of a later epoch, or takes the one that it has reported.
 func (r *replica) compareEpochs(holder *subscriber) {
 	epoch := lineage.GetEpoch(holder.report.Term)
-	if epoch < r.Epoch {
-		r.writeVoterRecord(holder.stream, message.Epoch{Number: r.Epoch, Ancestry: r.ancestry})
+	if epoch < r.state.Epoch {
+		r.writeVoterRecord(holder.stream, message.Epoch{Number: r.state.Epoch, Ancestry: r.epochs.ancestry})
 	}
 	r.observeEpoch(epoch, holder.report.Ancestry)
 	if r.isDivergent(holder) {
-		r.hasDivergentHolder = true
+		r.epochs.hasDivergentHolder = true
 		r.scheduleTick()
 	}
 }
@@ -74,9 +76,9 @@ func (r *replica) compareEpochs(holder *subscriber) {
 // node that waits for a new epoch enters it.
 func (r *replica) observeEpoch(epoch lineage.Epoch, ancestry lineage.Ancestry) {
 	switch {
-	case epoch == r.Epoch && len(r.ancestry) == 0:
-		r.ancestry = ancestry
-	case epoch > r.Epoch && (!r.ancestry.DivergesFrom(ancestry) || r.isFenced() && epoch >= r.minEpoch):
+	case epoch == r.state.Epoch && len(r.epochs.ancestry) == 0:
+		r.epochs.ancestry = ancestry
+	case epoch > r.state.Epoch && (!r.epochs.ancestry.DivergesFrom(ancestry) || r.isFenced() && epoch >= r.voterMetadata.minEpoch):
 		r.enterEpoch(epoch, ancestry)
 	}
 }
@@ -84,17 +86,17 @@ func (r *replica) observeEpoch(epoch lineage.Epoch, ancestry lineage.Ancestry) {
 // enterEpoch forgets everything beyond the visible prefix. The feed source then sends the changes since that prefix, or a
 // whole copy if the epoch does not contain it.
 func (r *replica) enterEpoch(epoch lineage.Epoch, ancestry lineage.Ancestry) {
-	r.Epoch, r.ancestry, r.engine.filters[r.id] = epoch, ancestry, duplicateFilter{}
-	if r.install != nil && !r.install.isComplete {
+	r.state.Epoch, r.epochs.ancestry, r.engine.filters[r.id] = epoch, ancestry, duplicateFilter{}
+	if r.follower.install != nil && !r.follower.install.isComplete {
 		r.abortInstall()
 	}
-	if r.IsLoaded {
-		r.Log.Entries, r.Lineage = slices.Clip(r.Log.Entries[:r.Visible.Index-r.Log.Base.Index]), r.Lineage.GetPrefix(r.Visible)
+	if r.state.IsLoaded {
+		r.state.Log.Entries, r.state.Lineage = slices.Clip(r.state.Log.Entries[:r.state.Visible.Index-r.state.Log.Base.Index]), r.state.Lineage.GetPrefix(r.state.Visible)
 	}
-	r.ReleasedIndex, r.announcedRelease, r.sampledIndex = r.Visible.Index, 0, r.Visible.Index
+	r.state.ReleasedIndex, r.announcedRelease, r.sampledIndex = r.state.Visible.Index, 0, r.state.Visible.Index
 	r.promises = lease.PromiseTable{}
 	r.promiser.EnterEpoch()
-	r.Intents, r.digests, r.MinLeasePosition = nil, nil, storage.Position{Term: epoch.GetFirstTerm()}
+	r.state.Intents, r.digests, r.state.MinLeasePosition = nil, nil, storage.Position{Term: epoch.GetFirstTerm()}
 	r.abandonWrites()
 	for len(r.waiters) > 0 {
 		r.waiters[0].fail("the key's range entered a new epoch")
@@ -107,7 +109,7 @@ func (r *replica) enterEpoch(epoch lineage.Epoch, ancestry lineage.Ancestry) {
 	}
 	for index := range r.subscribers {
 		r.subscribers[index].stopFeed()
-		r.hasDivergentHolder = r.hasDivergentHolder || r.isDivergent(&r.subscribers[index])
+		r.epochs.hasDivergentHolder = r.epochs.hasDivergentHolder || r.isDivergent(&r.subscribers[index])
 	}
 	r.setBlockage(recovery.Blockage{})
 	r.stopObsoleteVoter()
@@ -119,18 +121,18 @@ func (r *replica) enterEpoch(epoch lineage.Epoch, ancestry lineage.Ancestry) {
 // isAcceptor reports whether this process accepted the fence of the epoch of its copy, and has not been a voter in it yet.
 // It has run since before the epoch began, so the node has given no vote or acknowledgement in it, from any disk.
 func (r *replica) isAcceptor() bool {
-	origin, self := r.GetOrigin(), r.engine.self.id
-	isSource := r.BaseMembership.RemovedVoter == self && r.Log.Base.Term == uint64(r.getAcceptedBallot())
-	return r.acceptedFence != nil && r.getAcceptedBallot() == origin.Ancestry.GetBallot() &&
+	origin, self := r.state.GetOrigin(), r.engine.self.id
+	isSource := r.state.BaseMembership.RemovedVoter == self && r.state.Log.Base.Term == uint64(r.getAcceptedBallot())
+	return r.epochs.acceptedFence != nil && r.getAcceptedBallot() == origin.Ancestry.GetBallot() &&
 		(slices.Contains(origin.Acceptors, self) || isSource)
 }
 
 // joinEpoch replaces the Raft log of an earlier epoch, once the copy of the new one is durable. Until then, the old log
 // may be needed to begin another epoch.
 func (r *replica) joinEpoch() {
-	e, origin, voters := r.engine, r.GetOrigin(), r.BaseMembership.Voters
+	e, origin, voters := r.engine, r.state.GetOrigin(), r.state.BaseMembership.Voters
 	r.requestReconciliation()
-	if r.voter != nil && !r.hasDurableIndex(r.Log.Base.Index) {
+	if r.voter != nil && !r.hasDurableIndex(r.state.Log.Base.Index) {
 		return
 	}
 	// An intact log of an earlier epoch proves what an intact empty log of this one would. An acceptor may have used another disk.
@@ -142,17 +144,17 @@ func (r *replica) joinEpoch() {
 	r.mergeGenerations(generations)
 	switch {
 	case r.isAcceptor():
-		r.acceptedFence = nil
-		v := r.createVoter(r.Epoch, recovery.Lost)
-		v.resetLog(r.Log.Base, voters)
+		r.epochs.acceptedFence = nil
+		v := r.createVoter(r.state.Epoch, recovery.Lost)
+		v.resetLog(r.state.Log.Base, voters)
 		v.recovery.MarkDecided()
 	case isIntact && slices.Contains(voters, e.self.id):
-		v := r.createVoter(r.Epoch, recovery.Intact)
-		v.resetLog(r.Log.Base, voters)
+		v := r.createVoter(r.state.Epoch, recovery.Intact)
+		v.resetLog(r.state.Log.Base, voters)
 		e.queueLogUpdate(&storage.LogUpdate{Range: r.id, Clear: true, Base: new(v.log.GetBase(v.log.Base.Index)), HardState: v.log.HardState}, nil)
-	case r.getDiskState() != recovery.Lost && slices.Contains(voters, e.self.id) && (r.minEpoch >= r.Epoch || !slices.Contains(origin.Acceptors, e.self.id)):
+	case r.getDiskState() != recovery.Lost && slices.Contains(voters, e.self.id) && (r.voterMetadata.minEpoch >= r.state.Epoch || !slices.Contains(origin.Acceptors, e.self.id)):
 		// Unless its disk was restored, this node has acknowledged nothing in the epoch. The stored log shows that after a restart too.
-		r.createVoter(r.Epoch, recovery.Unproven).resetLog(r.Log.Base, voters)
+		r.createVoter(r.state.Epoch, recovery.Unproven).resetLog(r.state.Log.Base, voters)
 	default:
 		r.voter.remove()
 	}

@@ -9,7 +9,7 @@ import (
 // Its subscriptions carry the new term, and each voter stores that before it answers the next query.
 
 // getRecoveryTerm returns the lowest term in which this voter may still accept entries.
-func (v *voter) getRecoveryTerm() uint64 { return max(v.getTerm(), v.replica.minTerm) }
+func (v *voter) getRecoveryTerm() uint64 { return max(v.getTerm(), v.replica.voterMetadata.minTerm) }
 
 // isLogCopied reports whether the Raft log is from a copied data directory, and so may be of any age.
 func (r *replica) isLogCopied() bool {
@@ -20,10 +20,10 @@ func (r *replica) isLogCopied() bool {
 // excludes it from every log quorum.
 func (r *replica) raiseMinTerm(term uint64) (isRaised bool) {
 	v := r.voter
-	if v == nil || v.isStopped() || lineage.GetEpoch(term) != r.Epoch || r.isLogCopied() || term <= r.minTerm {
+	if v == nil || v.isStopped() || lineage.GetEpoch(term) != r.state.Epoch || r.isLogCopied() || term <= r.voterMetadata.minTerm {
 		return false
 	}
-	if r.minTerm = term; r.isVoting() {
+	if r.voterMetadata.minTerm = term; r.isVoting() {
 		v.processReady()
 		v.observeTerm(term)
 	} else if term > v.getTerm() {

@@ -15,11 +15,11 @@ import (
 // power loss only the Raft log has the last ones, since the store is synced rarely. That holds for a log of an earlier
 // epoch too: without it, a copy whose writes the later epoch lacks would pass for a prefix of that epoch.
 func (r *replica) getHighestCommittedPosition() storage.Position {
-	committed := r.Log.GetLast()
+	committed := r.state.Log.GetLast()
 	if v := r.voter; v != nil && v.log.HasPosition(committed) {
 		committed = storage.GetLaterPosition(committed, v.getCommittedPosition())
 	}
-	return storage.GetLaterPosition(storage.GetLaterPosition(committed, r.ConsistentFrom), r.removedAt)
+	return storage.GetLaterPosition(storage.GetLaterPosition(committed, r.state.ConsistentFrom), r.voterMetadata.removedAt)
 }
 
 func (v *voter) getCommittedPosition() storage.Position {
@@ -28,7 +28,7 @@ func (v *voter) getCommittedPosition() storage.Position {
 
 func (r *replica) writeSubscription(l *voterSubscription) {
 	position := r.getHighestCommittedPosition()
-	term := max(position.Term, r.Acknowledged.Term, r.leaderTerm, r.MinLeasePosition.Term)
+	term := max(position.Term, r.state.Acknowledged.Term, r.leaderTerm, r.state.MinLeasePosition.Term)
 	if v := r.voter; v != nil && !v.isStopped() && r.getLogState() < recovery.Intact {
 		term = max(term, v.getRecoveryTerm()) // Rule R6 needs a leader in this term or a later one, and no voter may have heard of it.
 	}
@@ -36,7 +36,7 @@ func (r *replica) writeSubscription(l *voterSubscription) {
 	if r.isFenced() {
 		flags |= message.IsFencedFlag
 	}
-	r.writeHolderRecord(l.peer, message.Subscribe{Flags: flags, Report: message.CopyReport{Position: position, Term: term, Generation: r.generations[l.peer.id], Ancestry: r.ancestry}})
+	r.writeHolderRecord(l.peer, message.Subscribe{Flags: flags, Report: message.CopyReport{Position: position, Term: term, Generation: r.voterMetadata.generations[l.peer.id], Ancestry: r.epochs.ancestry}})
 }
 
 // reportCopy repeats the subscriptions. Each voter checks the copy again, and answers with its watermark.
@@ -59,11 +59,11 @@ func (r *replica) requestPrefixVerification() {
 // clampReleasedIndex lowers releasedIndex to the end of the log, and reports whether it has changed. A watermark
 // names only an index, and voters that have restarted from older disks may give that index to another entry.
 func (r *replica) clampReleasedIndex() bool {
-	lastIndex := r.Log.GetLastIndex()
-	if r.ReleasedIndex <= lastIndex {
+	lastIndex := r.state.Log.GetLastIndex()
+	if r.state.ReleasedIndex <= lastIndex {
 		return false
 	}
-	r.ReleasedIndex, r.announcedRelease, r.engine.filters[r.id].releasedIndex = lastIndex, min(r.announcedRelease, lastIndex), 0
+	r.state.ReleasedIndex, r.announcedRelease, r.engine.filters[r.id].releasedIndex = lastIndex, min(r.announcedRelease, lastIndex), 0
 	r.promises.ForgetPromisesAfter(lastIndex)
 	return true
 }
@@ -75,7 +75,7 @@ func (r *replica) receiveCopyReport(holder *subscriber, report message.CopyRepor
 
 // hasDurablePosition is hasDurableIndex for a position that the copy must not contradict.
 func (r *replica) hasDurablePosition(position storage.Position) bool {
-	return r.hasDurableIndex(position.Index) && r.LocatePosition(position) != lineage.Conflicting
+	return r.hasDurableIndex(position.Index) && r.state.LocatePosition(position) != lineage.Conflicting
 }
 
 // containsHolderPosition reports whether the history of the Raft log has the committed position.
@@ -85,7 +85,7 @@ func (v *voter) containsHolderPosition(position storage.Position) bool {
 	}
 	r := v.replica
 	return position.Index == 0 || v.log.HasPosition(position) ||
-		position.Index < v.log.Base.Index && r.LocatePosition(position) == lineage.Contained && r.LocatePosition(v.log.Base) == lineage.Contained
+		position.Index < v.log.Base.Index && r.state.LocatePosition(position) == lineage.Contained && r.state.LocatePosition(v.log.Base) == lineage.Contained
 }
 
 // copyCheckInput is the state of a voter on which checkCopy depends.
@@ -109,7 +109,7 @@ func (r *replica) checkReportedCopy(holder *subscriber) {
 // checkCopies repeats the checks that were inconclusive, if this voter's state has changed since.
 func (v *voter) checkCopies() {
 	r := v.replica
-	input := copyCheckInput{r.Log.GetLast(), v.log.Base, v.log.GetLast(), r.generation, v.raft != nil}
+	input := copyCheckInput{r.state.Log.GetLast(), v.log.Base, v.log.GetLast(), r.generation, v.raft != nil}
 	if input == v.lastCopyCheck {
 		return
 	}
@@ -130,12 +130,12 @@ func (v *voter) checkCopy(holder *subscriber) {
 	if r.isDivergent(holder) {
 		return
 	}
-	if v.raft != nil && holder.report.Generation != 0 && holder.report.Generation > r.generations[r.engine.self.id] {
+	if v.raft != nil && holder.report.Generation != 0 && holder.report.Generation > r.voterMetadata.generations[r.engine.self.id] {
 		v.markLogSuperseded(holder.report.Generation)
 		return
 	}
 	position := holder.report.Position
-	relation := r.LocatePosition(position)
+	relation := r.state.LocatePosition(position)
 	if relation == lineage.Conflicting && lineage.GetEpoch(position.Term) == v.epoch {
 		v.stopForConflict(holder.node)
 		return

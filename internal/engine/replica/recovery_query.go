@@ -10,7 +10,7 @@ import (
 // getLogState ignores a fence.
 func (r *replica) getLogState() recovery.State {
 	switch v := r.voter; {
-	case v == nil || v.epoch < r.Epoch:
+	case v == nil || v.epoch < r.state.Epoch:
 		return recovery.Lost
 	case v.recovery == nil:
 		return recovery.Running
@@ -21,9 +21,9 @@ func (r *replica) getLogState() recovery.State {
 
 func (r *replica) describeLog(nonce uint64) *message.RecoveryAnswer {
 	e := r.engine
-	answer := &message.RecoveryAnswer{Nonce: nonce, Ancestry: r.ancestry, Answer: recovery.Answer{
-		From: e.self.id, State: r.getLogState(), Term: r.Epoch.GetFirstTerm(), HighestCommitted: r.getHighestCommittedPosition(),
-		Generations: r.generations, ConfigurationRank: e.cluster.GetID().Rank, LongestCandidacy: e.getLongestCandidacy(),
+	answer := &message.RecoveryAnswer{Nonce: nonce, Ancestry: r.epochs.ancestry, Answer: recovery.Answer{
+		From: e.self.id, State: r.getLogState(), Term: r.state.Epoch.GetFirstTerm(), HighestCommitted: r.getHighestCommittedPosition(),
+		Generations: r.voterMetadata.generations, ConfigurationRank: e.cluster.GetID().Rank, LongestCandidacy: e.getLongestCandidacy(),
 	}}
 	// A copy may be of any age. Copies are a majority only if no node can have a later write.
 	if r.isLogCopied() {
@@ -37,14 +37,14 @@ func (r *replica) describeLog(nonce uint64) *message.RecoveryAnswer {
 	switch v := r.voter; {
 	case r.isFenced():
 		answer.State = recovery.Stopped
-	case v != nil && v.epoch == r.Epoch && v.log.Base.Index != 0:
+	case v != nil && v.epoch == r.state.Epoch && v.log.Base.Index != 0:
 		answer.Term, answer.CommitIndex, answer.Last, answer.IsLeader = v.getRecoveryTerm(), v.log.HardState.Commit, v.log.GetLast(), v.leader != nil
 		answer.CommittedVoters, answer.LatestVoters = v.log.GetVoters(answer.CommitIndex), v.log.LatestVoters
 		answer.HighestCommitted = storage.GetLaterPosition(answer.HighestCommitted, v.getCommittedPosition())
-	case r.IsLoaded && r.removedAt.IsBefore(r.Log.GetLast()):
+	case r.state.IsLoaded && r.voterMetadata.removedAt.IsBefore(r.state.Log.GetLast()):
 		answer.LatestVoters = r.getVoters()
 	default:
-		answer.LatestVoters = r.successors
+		answer.LatestVoters = r.voterMetadata.successors
 	}
 	return answer
 }
@@ -57,12 +57,12 @@ func (r *replica) receiveRecoveryQuery(from *peer, query message.RecoveryQuery) 
 	}
 	if v := r.voter; r.isVoting() {
 		// The channel's order guarantees that no acknowledgement of the querier's earlier state is still in flight.
-		v.DiscardAcks(from.id)
+		v.releaseTracker.DiscardAcks(from.id)
 	} else if !recovery.HasVoteTimeoutElapsed(e.clock.reading, e.startedAt, e.maxTiming.GetMaxCandidacy()) {
 		return
 	}
 	// A later proposal of this node may not be durable when it answers, and after a crash would prove its own log old.
-	priorGeneration, ownGeneration := r.generations[from.id], r.generations[e.self.id]
+	priorGeneration, ownGeneration := r.voterMetadata.generations[from.id], r.voterMetadata.generations[e.self.id]
 	r.mergeGenerations(recovery.Generations{from.id: query.Generation})
 	if holder := r.findSubscriber(from.id); holder != nil {
 		r.raiseMinTerm(holder.report.Term)

@@ -65,7 +65,7 @@ func TestRecoveryTakesCommitIndexOfAdoptedLog(t *testing.T) {
 	c.setLinks(linkOpen, transport.RaftChannel, c.nodes, c.nodes)
 	c.runUntil("the large write is answered", func() bool { return *reply != "" })
 
-	if expected, actual := first.getReplica().Log.GetPosition(index), rebooted.getReplica().Log; actual.GetLastIndex() >= index && actual.GetPosition(index) != expected {
+	if expected, actual := first.getReplica().state.Log.GetPosition(index), rebooted.getReplica().state.Log; actual.GetLastIndex() >= index && actual.GetPosition(index) != expected {
 		t.Errorf("node 5 has committed %+v, expected %+v", actual.GetPosition(index), expected)
 	}
 	var staleDuration time.Duration

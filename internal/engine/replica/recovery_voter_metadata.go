@@ -68,20 +68,20 @@ func decodeVoterMetadata(data []byte) (voterMetadata, error) {
 
 // saveVoterMetadata calls done, if any, once the current metadata is durable.
 func (r *replica) saveVoterMetadata(done func()) {
-	r.engine.queueLogUpdate(&storage.LogUpdate{Range: r.id, Metadata: r.encodeVoterMetadata()}, done)
+	r.engine.queueLogUpdate(&storage.LogUpdate{Range: r.id, Metadata: r.voterMetadata.encodeVoterMetadata()}, done)
 }
 
 // mergeGenerations also forgets the nodes that have left the cluster, whose IDs are never used again.
 func (r *replica) mergeGenerations(known recovery.Generations) {
-	cluster, previous := r.engine.cluster, r.generations
-	r.generations = previous.Merge(known)
+	cluster, previous := r.engine.cluster, r.voterMetadata.generations
+	r.voterMetadata.generations = previous.Merge(known)
 	// A superseded voter must learn that now. Otherwise the next report would tell it, and another failure causes that.
 	for index := range r.voterSubscriptions {
 		if l := &r.voterSubscriptions[index]; l.peer != r.engine.self && known[l.peer.id] > previous[l.peer.id] {
 			r.writeSubscription(l)
 		}
 	}
-	maps.DeleteFunc(r.generations, func(id topology.NodeID, _ recovery.Generation) bool {
+	maps.DeleteFunc(r.voterMetadata.generations, func(id topology.NodeID, _ recovery.Generation) bool {
 		return id != r.engine.self.id && cluster.GetNode(id) == nil && id < cluster.GetNextNodeID()
 	})
 }

@@ -20,9 +20,9 @@ func TestLosingCandidateDoesNotChooseRejectedLeader(t *testing.T) {
 	successor := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n != leader && n != candidate })]
 	v, e := candidate.getVoter(), candidate.engine
 	v.campaign(false)
-	v.rejectedLeader, v.leaderRejectedAt = e.getPeer(leader.id), e.clock.now
+	v.election.rejectedLeader, v.election.leaderRejectedAt = e.getPeer(leader.id), e.clock.now
 	e.self.isLive = false // Of three voters, only this one can stand for the silent voter.
-	v.rejecters = []*peer{e.getPeer(leader.id), e.getPeer(successor.id)}
+	v.election.candidacy.rejecters = []*peer{e.getPeer(leader.id), e.getPeer(successor.id)}
 	v.abandonCandidacyIfLost()
 	e.self.isLive = true
 	abandonedTerm := v.getTerm()
@@ -47,8 +47,8 @@ func TestLeavingLeaderRanksRejectedLeaderLast(t *testing.T) {
 			c.runFor(2 * time.Second)
 			v, e := leader.getVoter(), leader.engine
 			require.Equal(t, consensus.Leader, v.role)
-			v.rejectedLeader, v.leaderRejectedAt = e.getPeer(rejected.id), e.clock.now
-			require.True(t, v.wouldRejectLeader(v.rejectedLeader))
+			v.election.rejectedLeader, v.election.leaderRejectedAt = e.getPeer(rejected.id), e.clock.now
+			require.True(t, v.wouldRejectLeader(v.election.rejectedLeader))
 
 			leadership := v.leader
 			e.Drain()

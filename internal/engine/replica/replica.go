@@ -31,7 +31,7 @@ type replica struct {
 	needsReconciliation, needsReroute, needsLeaseUpdate bool
 	isPlaced                                            bool // The configuration assigns the range to this node.
 
-	rangelog.ReplicaState
+	state rangelog.ReplicaState
 	// generation changes whenever the stored keys are replaced other than by applying the log.
 	generation   uint64
 	sampledIndex uint64 // The last entry whose delay went into a lead estimate.
@@ -50,7 +50,7 @@ type replica struct {
 	promises              lease.PromiseTable
 	hasNewPostponement    bool // Since the waiting reads were last evaluated.
 	acknowledgementHeldAt clock.Instant
-	feedFollower
+	follower              feedFollower
 
 	// Clients.
 	leaderHint      *peer
@@ -71,11 +71,11 @@ type replica struct {
 	wakeAt          clock.Instant
 
 	// The voter role.
-	voter *voter
-	terms lineage.TermAllocator // It outlives each voter.
-	voterMetadata
-	blockage recovery.Blockage
-	epochState
+	voter                *voter
+	terms                lineage.TermAllocator // It outlives each voter.
+	voterMetadata        voterMetadata
+	blockage             recovery.Blockage
+	epochs               epochState
 	hasUncheckedCopy     bool         // Of a subscriber.
 	subscribers          []subscriber // Sorted by node.
 	fedIndex             uint64       // The end of the log when no follower last lacked an entry.
@@ -86,7 +86,7 @@ type replica struct {
 	isCheckpointRequired bool
 	compactableIndex     uint64 // The durable index of the previous checkpoint.
 	digests              *digestRound
-	rangeExpiry
+	expiry               rangeExpiry
 }
 
 // markChanged schedules publishChanges, which publishes the change to readers.
@@ -122,8 +122,8 @@ func (r *replica) invalidateLease() {
 
 // getVoters returns the committed voter set, or the configured one while there is no copy.
 func (r *replica) getVoters() []topology.NodeID {
-	if r.IsLoaded {
-		return r.GetCommittedMembership().Voters
+	if r.state.IsLoaded {
+		return r.state.GetCommittedMembership().Voters
 	}
 	return r.engine.cluster.GetVoters(r.id)
 }
@@ -150,15 +150,15 @@ func (r *replica) loadState(state storage.RangeState) error {
 // resetState starts the committed log at a stored position, which is released and visible by construction.
 func (r *replica) resetState(position storage.Position, stored rangelog.Metadata) {
 	r.observeEpoch(lineage.GetEpoch(position.Term), stored.Membership.Origin.Ancestry)
-	if !r.IsCopyInEpoch() {
-		r.ReleasedIndex, r.announcedRelease, r.DurableIndex, r.engine.filters[r.id].releasedIndex = 0, 0, 0, 0
+	if !r.state.IsCopyInEpoch() {
+		r.state.ReleasedIndex, r.announcedRelease, r.state.DurableIndex, r.engine.filters[r.id].releasedIndex = 0, 0, 0, 0
 	}
 	r.promises.ForgetMajority()
-	r.Lineage = stored.Lineage
+	r.state.Lineage = stored.Lineage
 	r.engine.stateWriter.uncopiedLogBytes -= r.uncopiedLogBytes
 	r.hasHadCopy, r.uncopiedLogBytes, r.orphanedPosition = true, 0, storage.Position{}
-	r.IsLoaded, r.Log, r.BaseMembership, r.ConsistentFrom = true, rangelog.Log{Base: position}, stored.Membership, stored.ConsistentFrom
-	r.Visible, r.StoredIndex, r.sampledIndex = position, position.Index, position.Index
+	r.state.IsLoaded, r.state.Log, r.state.BaseMembership, r.state.ConsistentFrom = true, rangelog.Log{Base: position}, stored.Membership, stored.ConsistentFrom
+	r.state.Visible, r.state.StoredIndex, r.sampledIndex = position, position.Index, position.Index
 	r.generation, r.fedIndex = r.generation+1, 0
 	r.engine.options.Changes.SetHead(r.id, position)
 	// clampReleasedIndex finds the promises beyond the log through ReleasedIndex.
@@ -168,7 +168,7 @@ func (r *replica) resetState(position storage.Position, stored rangelog.Metadata
 	r.requestCheckpoint()
 	r.invalidateLease()
 	r.requestReconciliation()
-	r.lastProgressAt = r.engine.clock.now
+	r.follower.lastProgressAt = r.engine.clock.now
 	if r.isVoting() {
 		r.voter.requestStep()
 	}
@@ -184,9 +184,9 @@ func (r *replica) discardState() {
 // unloadState precedes an update that clears the range. Rule R7: what this holder has acknowledged is no longer known to it.
 func (r *replica) unloadState() {
 	r.discardTail()
-	r.MinLeasePosition = storage.GetLaterPosition(r.MinLeasePosition, r.Log.GetLast())
-	r.IsLoaded, r.Log, r.BaseMembership, r.Lineage = false, rangelog.Log{}, nil, lineage.Lineage{}
-	r.Visible, r.StoredIndex, r.DurableIndex, r.ConsistentFrom = storage.Position{}, 0, 0, storage.Position{}
+	r.state.MinLeasePosition = storage.GetLaterPosition(r.state.MinLeasePosition, r.state.Log.GetLast())
+	r.state.IsLoaded, r.state.Log, r.state.BaseMembership, r.state.Lineage = false, rangelog.Log{}, nil, lineage.Lineage{}
+	r.state.Visible, r.state.StoredIndex, r.state.DurableIndex, r.state.ConsistentFrom = storage.Position{}, 0, 0, storage.Position{}
 	r.generation, r.orphanedPosition = r.generation+1, storage.Position{}
 	r.abandonWrites()
 	r.publishView()
@@ -196,23 +196,23 @@ func (r *replica) unloadState() {
 
 // canExtendLog reports whether appendCommitted may be called. A slow disk stops the log, which bounds its memory.
 func (r *replica) canExtendLog() bool {
-	return r.IsLoaded && r.install == nil && r.engine.stateWriter.unstoredBytes < r.engine.options.MemoryBytes/8
+	return r.state.IsLoaded && r.follower.install == nil && r.engine.stateWriter.unstoredBytes < r.engine.options.MemoryBytes/8
 }
 
 // appendCommitted extends the committed log by its next entry.
 func (r *replica) appendCommitted(next *rangelog.Entry) {
 	now := r.engine.clock.now
-	preceding := r.GetCommittedMembership()
-	isNewTerm := next.Term != r.Log.GetLast().Term
-	if r.Log.GetLast().IsBefore(r.removedAt) {
+	preceding := r.state.GetCommittedMembership()
+	isNewTerm := next.Term != r.state.Log.GetLast().Term
+	if r.state.Log.GetLast().IsBefore(r.voterMetadata.removedAt) {
 		r.requestReconciliation() // After a crash, updateVoterRole waits until the log reaches removedAt again.
 	}
-	r.ExtendLog(next, now)
+	r.state.ExtendLog(next, now)
 	if isNewTerm {
 		r.requestPrefixVerification()
 	}
 	r.countCommittedBytes(len(next.Data))
-	r.lastProgressAt = now
+	r.follower.lastProgressAt = now
 	r.resolveIntents()
 	if next.Change != nil {
 		r.engine.memberships.ShareSlices(next.Membership)
@@ -231,10 +231,10 @@ func (r *replica) appendCommitted(next *rangelog.Entry) {
 }
 
 func (r *replica) raiseReleasedIndex(index uint64) {
-	if index > r.ReleasedIndex {
-		r.ReleasedIndex = index
+	if index > r.state.ReleasedIndex {
+		r.state.ReleasedIndex = index
 		r.markChanged()
-		if index > r.Log.GetLastIndex() {
+		if index > r.state.Log.GetLastIndex() {
 			r.scheduleTick()
 		}
 	}
@@ -246,7 +246,7 @@ func (r *replica) publishChanges() {
 		v.checkCopies()
 	}
 	r.evaluatePromises()
-	if r.IsLoaded {
+	if r.state.IsLoaded {
 		r.sampleLead()
 		r.advanceVisibility()
 	}
@@ -265,7 +265,7 @@ func (r *replica) publishChanges() {
 		if r.isVoting() && r.voter.getReleasedIndex() > r.announcedRelease {
 			r.voter.announceRelease()
 		}
-		if r.fedIndex != r.Log.GetLastIndex() {
+		if r.fedIndex != r.state.Log.GetLastIndex() {
 			r.pushFeeds()
 		}
 	}
@@ -280,10 +280,10 @@ func (r *replica) getRaftBase() storage.Position {
 
 func (r *replica) advanceVisibility() {
 	e := r.engine
-	if r.install != nil {
+	if r.follower.install != nil {
 		return
 	}
-	if wait := r.promises.AdvanceVisibility(&r.ReplicaState, r.getRaftBase(), &e.clock.reading, e.clock.wall, r.storeEntry); wait > 0 {
+	if wait := r.promises.AdvanceVisibility(&r.state, r.getRaftBase(), &e.clock.reading, e.clock.wall, r.storeEntry); wait > 0 {
 		r.scheduleTick()
 		if len(r.waiters) > 0 {
 			r.scheduleWake(e.clock.now.Add(wait))
@@ -327,7 +327,7 @@ func (r *replica) runTick() (isActive bool) {
 		r.needsReroute = false
 		r.updateRoutes()
 	}
-	if next, wait := r.promises.FindNextVisible(&r.ReplicaState, r.getRaftBase(), &r.engine.clock.reading, r.engine.clock.wall); next != nil && r.install == nil {
+	if next, wait := r.promises.FindNextVisible(&r.state, r.getRaftBase(), &r.engine.clock.reading, r.engine.clock.wall); next != nil && r.follower.install == nil {
 		isActive = wait > 0
 		if !isActive {
 			r.markChanged()
@@ -338,10 +338,10 @@ func (r *replica) runTick() (isActive bool) {
 	isActive = r.releaseAcknowledgementIfDue() || isActive
 	r.checkMissingCopy()
 	isActive = r.advanceOperations() || isActive
-	isActive = r.resumption != nil && r.resumeIfDue() || isActive
-	isActive = r.hasDivergentHolder && r.replaceDivergentEpochs() || isActive
+	isActive = r.epochs.resumption != nil && r.resumeIfDue() || isActive
+	isActive = r.epochs.hasDivergentHolder && r.replaceDivergentEpochs() || isActive
 	if r.voter != nil {
-		if r.fedIndex != r.Log.GetLastIndex() {
+		if r.fedIndex != r.state.Log.GetLastIndex() {
 			r.pushFeeds()
 		}
 		isActive = r.voter.runTick() || isActive

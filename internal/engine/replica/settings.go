@@ -16,8 +16,8 @@ import (
 
 // settingsOffer is a voter's last offer of its settings to one holder.
 type settingsOffer struct {
-	offeredTimestamp  message.SettingsTimestamp
-	settingsOfferedAt clock.Instant
+	timestamp message.SettingsTimestamp
+	sentAt    clock.Instant
 }
 
 // SetSettings adopts cluster-wide settings if they are newer. They then spread along the lease streams.
@@ -71,8 +71,8 @@ func NewVisibilityPolicy(table config.Visibility) VisibilityPolicy {
 // faster than the lease stream.
 func (e *Engine) offerSettings(s *voterStream) {
 	timestamp := message.SettingsTimestamp(e.settings.Timestamp)
-	if s.peerTimestamp != timestamp && (s.offeredTimestamp != timestamp || s.settingsOfferedAt == 0 || e.clock.now.Sub(s.settingsOfferedAt) > time.Second) {
-		s.offeredTimestamp, s.settingsOfferedAt = timestamp, e.clock.now
+	if s.settings.peerTimestamp != timestamp && (s.settingsOffer.timestamp != timestamp || s.settingsOffer.sentAt == 0 || e.clock.now.Sub(s.settingsOffer.sentAt) > time.Second) {
+		s.settingsOffer.timestamp, s.settingsOffer.sentAt = timestamp, e.clock.now
 		e.sendSettings(s.peer)
 	}
 }

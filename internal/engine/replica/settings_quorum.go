@@ -22,11 +22,11 @@ const maxRelayWait = confirmationRenewalAge / 4
 
 // quorumState is the node-level state of those quorums.
 type quorumState struct {
-	// isSeekingQuorum is set while the confirmation is older than confirmationRenewalAge. Only then are the nodes counted.
-	isSeekingQuorum bool
-	// quorumMissingSince is zero unless that is so although the voters of a range confirm the settings.
-	quorumMissingSince clock.Instant
-	attestations       map[topology.NodeID]attestation
+	// isSeeking is set while the confirmation is older than confirmationRenewalAge. Only then are the nodes counted.
+	isSeeking bool
+	// missingSince is zero unless that is so although the voters of a range confirm the settings.
+	missingSince clock.Instant
+	attestations map[topology.NodeID]attestation
 }
 
 // attestation has the latest times at which a node had no newer settings than this one.
@@ -53,15 +53,15 @@ func (e *Engine) getRecordVoters() []topology.NodeID {
 
 // findQuorumConfirmation takes the result of findRangeConfirmation, and limits it to what a cluster-wide quorum has confirmed.
 func (e *Engine) findQuorumConfirmation(rangeConfirmedAt clock.Instant, isRangeReachable bool) (confirmedAt clock.Instant, isPending bool) {
-	q, recordVoters := &e.leases.quorumState, e.getRecordVoters()
+	q, recordVoters := &e.leases.confirmation.quorum, e.getRecordVoters()
 	confirmedAt, isPending = e.findMajorityConfirmation(recordVoters)
-	q.isSeekingQuorum = e.needsConfirmationRenewal(max(confirmedAt, e.leases.relayedConfirmationAt))
-	if !q.isSeekingQuorum || e.needsConfirmationRenewal(rangeConfirmedAt) {
-		q.quorumMissingSince = 0
+	q.isSeeking = e.needsConfirmationRenewal(max(confirmedAt, e.leases.confirmation.relayedAt))
+	if !q.isSeeking || e.needsConfirmationRenewal(rangeConfirmedAt) {
+		q.missingSince = 0
 		return confirmedAt, isPending || isRangeReachable
 	}
-	q.quorumMissingSince = cmp.Or(q.quorumMissingSince, e.clock.now)
-	missingFor := e.clock.now.Sub(q.quorumMissingSince)
+	q.missingSince = cmp.Or(q.missingSince, e.clock.now)
+	missingFor := e.clock.now.Sub(q.missingSince)
 	e.watchQuorumPeers(missingFor)
 	return max(confirmedAt, min(rangeConfirmedAt, e.findNodeMajorityConfirmation())), isPending || missingFor < settings.ConfirmationLifetime
 }
@@ -69,7 +69,7 @@ func (e *Engine) findQuorumConfirmation(rangeConfirmedAt clock.Instant, isRangeR
 // watchQuorumPeers opens streams at a voter site, whose nodes together have streams to nearly all others. The site's ring of streams
 // normally suffices, so a node that has just started gives that time.
 func (e *Engine) watchQuorumPeers(missingFor time.Duration) {
-	if site := e.cluster.FindSite(e.site); site == nil || !site.IsVoter || e.leases.settingsConfirmedAt == 0 && missingFor <= confirmationRenewalAge {
+	if site := e.cluster.FindSite(e.site); site == nil || !site.IsVoter || e.leases.confirmation.confirmedAt == 0 && missingFor <= confirmationRenewalAge {
 		return
 	}
 	watched := e.cluster.GetHolders(e.site, e.locateRecord())
@@ -84,7 +84,7 @@ func (e *Engine) watchQuorumPeers(missingFor time.Duration) {
 func (e *Engine) findNodeMajorityConfirmation() clock.Instant {
 	instants := make([]clock.Instant, len(e.cluster.Nodes))
 	for index, node := range e.cluster.Nodes {
-		if instants[index] = e.leases.attestations[node.ID].latestAt; node.ID == e.self.id && e.canAttestSettings() {
+		if instants[index] = e.leases.confirmation.quorum.attestations[node.ID].latestAt; node.ID == e.self.id && e.canAttestSettings() {
 			instants[index] = e.clock.now
 		}
 	}
@@ -94,19 +94,19 @@ func (e *Engine) findNodeMajorityConfirmation() clock.Instant {
 
 // canAttestSettings reports whether this node has every change that it has stored, as far as it can tell.
 func (e *Engine) canAttestSettings() bool {
-	return e.leases.areSettingsVerified || e.hasVerifiedSettingsFile() && !e.options.IsLogRolledBack && !e.options.IsLogCopied
+	return e.leases.confirmation.verification.isComplete || e.hasVerifiedSettingsFile() && !e.options.IsLogRolledBack && !e.options.IsLogCopied
 }
 
 // appendAttestations follows the timestamp of the settings in a renewal or in its reply.
 func (e *Engine) appendAttestations(payload []byte) []byte {
-	if !e.leases.isSeekingQuorum {
+	if !e.leases.confirmation.quorum.isSeeking {
 		return payload
 	}
 	if e.canAttestSettings() {
 		payload = message.SettingsAttestation{Node: e.self.id}.AppendTo(payload)
 	}
 	for _, p := range e.peerList {
-		if directAt := e.leases.attestations[p.id].directAt; directAt != 0 && e.clock.now.Sub(directAt) < settings.ConfirmationLifetime {
+		if directAt := e.leases.confirmation.quorum.attestations[p.id].directAt; directAt != 0 && e.clock.now.Sub(directAt) < settings.ConfirmationLifetime {
 			payload = message.SettingsAttestation{Node: p.id, Age: e.clock.now.Sub(directAt)}.AppendTo(payload)
 		}
 	}
@@ -119,19 +119,19 @@ func (e *Engine) receiveAttestation(from *peer, x *settingsExchange, sentAfter c
 	if !d.IsValid() || sentAfter == 0 || uint64(x.peerTimestamp) != e.settings.Timestamp || e.cluster.GetNode(received.Node) == nil {
 		return
 	}
-	if e.leases.attestations == nil {
-		e.leases.attestations = map[topology.NodeID]attestation{}
+	if e.leases.confirmation.quorum.attestations == nil {
+		e.leases.confirmation.quorum.attestations = map[topology.NodeID]attestation{}
 	}
-	known, attestedAt := e.leases.attestations[received.Node], sentAfter.Add(-received.Age)
+	known, attestedAt := e.leases.confirmation.quorum.attestations[received.Node], sentAfter.Add(-received.Age)
 	if known.latestAt = max(known.latestAt, attestedAt); received.Node == from.id {
 		known.directAt = max(known.directAt, attestedAt)
 	}
-	e.leases.attestations[received.Node] = known
+	e.leases.confirmation.quorum.attestations[received.Node] = known
 }
 
 // convertRunningTime returns the elapsed time of an earlier getRunningTime, or zero if the machine has been suspended since.
 func (e *Engine) convertRunningTime(runningTime clock.Instant) clock.Instant {
-	if elapsed := runningTime.Add(e.clock.suspendedTime); runningTime != 0 && elapsed > e.clock.reading.ResumedAt {
+	if elapsed := runningTime.Add(e.clock.pause.suspendedTime); runningTime != 0 && elapsed > e.clock.reading.ResumedAt {
 		return elapsed
 	}
 	return 0

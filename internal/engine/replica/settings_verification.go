@@ -12,12 +12,12 @@ import (
 // that it had stored, so a majority of it and of voters that missed that change would confirm a removed user.
 type settingsVerification struct {
 	isLogChecked, hasStartedIntact bool
-	// areSettingsVerified is set for good once this node has every change that a majority with it had stored.
-	areSettingsVerified bool
+	// isComplete is set for good once this node has every change that a majority with it had stored.
+	isComplete bool
 }
 
 func (e *Engine) appendVerification(payload []byte) []byte {
-	if e.leases.areSettingsVerified {
+	if e.leases.confirmation.verification.isComplete {
 		return payload
 	}
 	return message.UnverifiedSettingsKind.AppendTo(payload, 0)
@@ -28,17 +28,17 @@ func (e *Engine) hasVerifiedSettingsFile() bool {
 }
 
 func (e *Engine) verifySettings() {
-	if e.leases.areSettingsVerified {
+	if e.leases.confirmation.verification.isComplete {
 		return
 	}
-	if !e.leases.isLogChecked {
-		e.leases.isLogChecked, e.leases.hasStartedIntact = true, slices.ContainsFunc(e.replicaList, func(r *replica) bool {
+	if !e.leases.confirmation.verification.isLogChecked {
+		e.leases.confirmation.verification.isLogChecked, e.leases.confirmation.verification.hasStartedIntact = true, slices.ContainsFunc(e.replicaList, func(r *replica) bool {
 			return r.voter != nil && r.voter.recovery != nil && r.voter.recovery.GetLogState() == recovery.Intact
 		})
 	}
-	e.leases.areSettingsVerified = e.leases.hasStartedIntact && e.hasVerifiedSettingsFile() ||
-		e.leases.settingsConfirmedAt > e.startedAt || slices.ContainsFunc(e.replicaList, (*replica).hasSettingsOfVoters)
-	if e.leases.areSettingsVerified && e.options.ReportSettingsVerified != nil {
+	e.leases.confirmation.verification.isComplete = e.leases.confirmation.verification.hasStartedIntact && e.hasVerifiedSettingsFile() ||
+		e.leases.confirmation.confirmedAt > e.startedAt || slices.ContainsFunc(e.replicaList, (*replica).hasSettingsOfVoters)
+	if e.leases.confirmation.verification.isComplete && e.options.ReportSettingsVerified != nil {
 		e.options.ReportSettingsVerified()
 	}
 }
@@ -50,7 +50,7 @@ func (r *replica) hasSettingsOfVoters() bool {
 	}
 	e, voters := r.engine, r.getVoters()
 	hasAnswered := func(p *peer) bool { return p != nil && p.holderStream != nil && p.holderStream.confirmedAt != 0 }
-	if e.leases.hasStartedIntact { // Either the cluster has no settings yet, or this node has lost only those.
+	if e.leases.confirmation.verification.hasStartedIntact { // Either the cluster has no settings yet, or this node has lost only those.
 		answerCount := e.countVoters(voters, hasAnswered)
 		return answerCount == len(voters) || answerCount >= rangelog.GetMajority(len(voters)) && e.settings.Timestamp == 0
 	}

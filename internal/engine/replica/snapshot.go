@@ -16,11 +16,11 @@ const snapshotChunkBytes = 256 << 10
 
 // snapshotSender sends snapshots to one holder, one range at a time.
 type snapshotSender struct {
-	snapshotQueue                []*replica
-	queuedDeltaCount             int // The prefix of snapshotQueue of which the holder has an older copy.
+	queue                        []*replica
+	queuedDeltaCount             int // The prefix of queue of which the holder has an older copy.
 	transfer                     *snapshotTransfer
 	chunkSequence                uint64
-	snapshotWindow               policy.FlowWindow
+	window                       policy.FlowWindow
 	lastConfirmedAt, lastProbeAt clock.Instant
 }
 
@@ -41,49 +41,49 @@ type snapshotTransfer struct {
 
 // queueSnapshot puts deltas first: a range whose copy has outlasted the log needs one to become current.
 func (r *replica) queueSnapshot(s *voterStream, isDelta bool) {
-	r.writeVoterRecord(s, message.SnapshotPending(r.Log.Base))
+	r.writeVoterRecord(s, message.SnapshotPending(r.state.Log.Base))
 	if isDelta {
-		s.snapshotQueue = slices.Insert(s.snapshotQueue, s.queuedDeltaCount, r)
-		s.queuedDeltaCount++
+		s.snapshots.queue = slices.Insert(s.snapshots.queue, s.snapshots.queuedDeltaCount, r)
+		s.snapshots.queuedDeltaCount++
 	} else {
-		s.snapshotQueue = append(s.snapshotQueue, r)
+		s.snapshots.queue = append(s.snapshots.queue, r)
 	}
 	r.engine.continueSnapshots(s)
 }
 
-// hasSnapshotRoom divides the minimum window among the shards. Their chunks share one queue, in which they must not wait
+// hasSnapshotCapacity divides the minimum window among the shards. Their chunks share one queue, in which they must not wait
 // until isSnapshotStalled.
-func (e *Engine) hasSnapshotRoom(s *voterStream) bool {
-	return e.hasRoom(&s.snapshotWindow) && s.snapshotWindow.GetUnconfirmedBytes() < s.snapshotWindow.GetSharedSize(e.options.Shard.Count)
+func (e *Engine) hasSnapshotCapacity(s *voterStream) bool {
+	return e.hasWindowCapacity(&s.snapshots.window) && s.snapshots.window.GetUnconfirmedBytes() < s.snapshots.window.GetSharedSize(e.options.Shard.Count)
 }
 
 // continueSnapshots starts the next step of the stream's transfers, unless one is running or the window is full.
 func (e *Engine) continueSnapshots(s *voterStream) {
-	if s.transfer != nil && s.transfer.isBusy || !e.hasSnapshotRoom(s) {
+	if s.snapshots.transfer != nil && s.snapshots.transfer.isBusy || !e.hasSnapshotCapacity(s) {
 		return
 	}
-	for s.transfer == nil && len(s.snapshotQueue) > 0 {
-		r := s.snapshotQueue[0]
-		s.snapshotQueue, s.queuedDeltaCount = s.snapshotQueue[1:], max(s.queuedDeltaCount-1, 0)
+	for s.snapshots.transfer == nil && len(s.snapshots.queue) > 0 {
+		r := s.snapshots.queue[0]
+		s.snapshots.queue, s.snapshots.queuedDeltaCount = s.snapshots.queue[1:], max(s.snapshots.queuedDeltaCount-1, 0)
 		holder := r.findSubscriber(s.peer.id)
 		if holder == nil || holder.feed.state != feedAwaitingSnapshot {
 			continue
 		}
-		if r.IsLoaded && r.install == nil {
+		if r.state.IsLoaded && r.follower.install == nil {
 			e.openTransfer(s, r, holder.feed.storedIndex)
 		} else {
 			r.writeVoterRecord(s, message.SnapshotPending{})
 		}
 		holder.stopFeed() // The holder follows again once it has installed the snapshot.
 	}
-	if t := s.transfer; t != nil && !t.isBusy {
+	if t := s.snapshots.transfer; t != nil && !t.isBusy {
 		e.sendChunk(s, t)
 	}
 }
 
 func (e *Engine) openTransfer(s *voterStream, r *replica, afterIndex uint64) {
-	t := &snapshotTransfer{replica: r, position: r.Visible, metadata: r.encodeMetadata(), afterIndex: afterIndex, isBusy: true}
-	s.transfer, e.openTransfers = t, append(e.openTransfers, t)
+	t := &snapshotTransfer{replica: r, position: r.state.Visible, metadata: r.encodeMetadata(), afterIndex: afterIndex, isBusy: true}
+	s.snapshots.transfer, e.openTransfers = t, append(e.openTransfers, t)
 	e.runAfterUpdates(func() (err error) {
 		t.cursor, t.afterIndex, err = e.openDeltaCursor(r.id, t.afterIndex)
 		return err
@@ -92,8 +92,8 @@ func (e *Engine) openTransfer(s *voterStream, r *replica, afterIndex uint64) {
 
 func (e *Engine) finishTransferStep(s *voterStream, t *snapshotTransfer, isComplete bool) {
 	t.isBusy = false
-	if isComplete || s.transfer != t {
-		s.transfer = nil
+	if isComplete || s.snapshots.transfer != t {
+		s.snapshots.transfer = nil
 		e.closeTransfer(t)
 	}
 	e.continueSnapshots(s)
@@ -105,10 +105,10 @@ func (e *Engine) closeTransfer(t *snapshotTransfer) {
 }
 
 func (e *Engine) cancelSnapshots(s *voterStream) {
-	if t := s.transfer; t != nil && !t.isBusy {
+	if t := s.snapshots.transfer; t != nil && !t.isBusy {
 		e.closeTransfer(t)
 	}
-	s.snapshotQueue, s.queuedDeltaCount, s.transfer = nil, 0, nil
+	s.snapshots.queue, s.snapshots.queuedDeltaCount, s.snapshots.transfer = nil, 0, nil
 }
 
 // Close releases the cursors of unfinished transfers. The Host must have stopped all work.
@@ -123,8 +123,8 @@ func (e *Engine) Close() {
 
 func (e *Engine) sendChunk(s *voterStream, t *snapshotTransfer) {
 	t.isBusy = true
-	s.chunkSequence++
-	chunk := &message.SnapshotChunk{Token: s.GetToken(), Sequence: s.chunkSequence}
+	s.snapshots.chunkSequence++
+	chunk := &message.SnapshotChunk{Token: s.state.GetToken(), Sequence: s.snapshots.chunkSequence}
 	var payload []byte
 	var isAborted bool
 	e.run(ReadQueue, func() error {
@@ -136,12 +136,12 @@ func (e *Engine) sendChunk(s *voterStream, t *snapshotTransfer) {
 		payload = chunk.AppendTo(nil, t.replica.id)
 		return err
 	}, func() {
-		if s.transfer == t {
-			s.chunkSequence = chunk.Sequence
-			if s.snapshotWindow.GetUnconfirmedBytes() == 0 {
-				s.lastConfirmedAt = e.clock.now
+		if s.snapshots.transfer == t {
+			s.snapshots.chunkSequence = chunk.Sequence
+			if s.snapshots.window.GetUnconfirmedBytes() == 0 {
+				s.snapshots.lastConfirmedAt = e.clock.now
 			}
-			s.snapshotWindow.SentBytes += chunk.GetCost()
+			s.snapshots.window.SentBytes += chunk.GetCost()
 			e.options.Network.Send(s.peer.id, transport.SnapshotChannel, payload)
 		}
 		e.finishTransferStep(s, t, chunk.IsLast || isAborted)
@@ -167,8 +167,8 @@ func (t *snapshotTransfer) fillChunk(chunk *message.SnapshotChunk) error {
 }
 
 func (e *Engine) recordSnapshotProgress(s *voterStream, confirmedBytes uint64) {
-	if e.confirmBytes(s, &s.snapshotWindow, confirmedBytes) {
-		s.lastConfirmedAt = e.clock.now
+	if e.confirmBytes(s, &s.snapshots.window, confirmedBytes) {
+		s.snapshots.lastConfirmedAt = e.clock.now
 		e.continueSnapshots(s)
 	}
 }
@@ -176,18 +176,18 @@ func (e *Engine) recordSnapshotProgress(s *voterStream, confirmedBytes uint64) {
 // probeSnapshotChannel sends an empty chunk while a confirmation is overdue. If the last chunks were lost, only the gap
 // before a further one makes the holder ask again.
 func (e *Engine) probeSnapshotChannel(s *voterStream) {
-	isOverdue := s.snapshotWindow.GetUnconfirmedBytes() > 0 && e.clock.now.Sub(max(s.lastConfirmedAt, s.lastProbeAt)) > s.roundTrip+e.timing.GetSilenceTimeout()
-	if !isOverdue || s.transfer != nil && s.transfer.isBusy {
+	isOverdue := s.snapshots.window.GetUnconfirmedBytes() > 0 && e.clock.now.Sub(max(s.snapshots.lastConfirmedAt, s.snapshots.lastProbeAt)) > s.roundTrip+e.timing.GetSilenceTimeout()
+	if !isOverdue || s.snapshots.transfer != nil && s.snapshots.transfer.isBusy {
 		return
 	}
-	s.chunkSequence++
-	probe := &message.SnapshotChunk{Token: s.GetToken(), Sequence: s.chunkSequence}
-	s.snapshotWindow.SentBytes += probe.GetCost()
-	s.lastProbeAt = e.clock.now
+	s.snapshots.chunkSequence++
+	probe := &message.SnapshotChunk{Token: s.state.GetToken(), Sequence: s.snapshots.chunkSequence}
+	s.snapshots.window.SentBytes += probe.GetCost()
+	s.snapshots.lastProbeAt = e.clock.now
 	e.options.Network.Send(s.peer.id, transport.SnapshotChannel, probe.AppendTo(nil, e.options.Shard.GetFirstRange()))
 }
 
 // isSnapshotStalled reports whether a chunk was probably lost, which only a new stream repairs, or the transfer must end.
 func (e *Engine) isSnapshotStalled(s *voterStream) bool {
-	return s.snapshotWindow.GetUnconfirmedBytes() > 0 && e.clock.now.Sub(s.lastConfirmedAt) > 5*e.timing.Period || s.transfer != nil && s.transfer.isFillingDisk
+	return s.snapshots.window.GetUnconfirmedBytes() > 0 && e.clock.now.Sub(s.snapshots.lastConfirmedAt) > 5*e.timing.Period || s.snapshots.transfer != nil && s.snapshots.transfer.isFillingDisk
 }

@@ -20,7 +20,7 @@ type copyState struct {
 
 // startCopyIfMissing is called at each tick of a range that is behind.
 func (r *replica) startCopyIfMissing() {
-	if e := r.engine; !r.IsLoaded && r.isSnapshotPending && e.copy.startedAt == 0 {
+	if e := r.engine; !r.state.IsLoaded && r.follower.isSnapshotPending && e.copy.startedAt == 0 {
 		e.copy.startedAt = e.clock.now
 	}
 }
@@ -32,9 +32,9 @@ func (e *Engine) checkCopyIfDue() {
 	var missing []*replica
 	e.copy.unfinishedBytes = 0
 	for _, r := range e.replicaList {
-		if !r.IsLoaded && r.source != nil {
-			if missing = append(missing, r); r.install != nil {
-				e.copy.unfinishedBytes += r.install.storedBytes
+		if !r.state.IsLoaded && r.follower.source != nil {
+			if missing = append(missing, r); r.follower.install != nil {
+				e.copy.unfinishedBytes += r.follower.install.storedBytes
 			}
 		}
 	}
@@ -56,24 +56,24 @@ func (e *Engine) checkCopyIfDue() {
 func (e *Engine) balanceCopySources(missing []*replica) {
 	queueLengths := map[*peer]int{}
 	for _, r := range missing {
-		queueLengths[r.source]++
+		queueLengths[r.follower.source]++
 	}
-	slices.SortFunc(missing, func(left, right *replica) int { return cmp.Compare(right.followSequence, left.followSequence) })
+	slices.SortFunc(missing, func(left, right *replica) int { return cmp.Compare(right.follower.sequence, left.follower.sequence) })
 	for _, r := range missing {
-		if !r.isSnapshotPending || r.install != nil || e.clock.now < r.keepsSourceUntil {
+		if !r.follower.isSnapshotPending || r.follower.install != nil || e.clock.now < r.follower.keepsSourceUntil {
 			continue
 		}
-		best := r.source
+		best := r.follower.source
 		for index := range r.voterSubscriptions {
 			if l := &r.voterSubscriptions[index]; queueLengths[l.peer] < queueLengths[best] && e.isCopySource(l) {
 				best = l.peer
 			}
 		}
-		if queueLengths[best]+1 < queueLengths[r.source] {
-			queueLengths[r.source]--
+		if queueLengths[best]+1 < queueLengths[r.follower.source] {
+			queueLengths[r.follower.source]--
 			queueLengths[best]++
 			r.setSource(best)
-			r.keepsSourceUntil = e.clock.now.Add(best.roundTrip.GetEstimate() + e.getSilenceTimeout(best))
+			r.follower.keepsSourceUntil = e.clock.now.Add(best.roundTrip.GetEstimate() + e.getSilenceTimeout(best))
 		}
 	}
 }
@@ -86,7 +86,7 @@ func (e *Engine) isCopySource(l *voterSubscription) bool {
 
 // isAwaitingSnapshot includes the time until the source that balanceCopySources chose has answered.
 func (r *replica) isAwaitingSnapshot() bool {
-	return r.isSnapshotPending || !r.IsLoaded && r.source != nil && r.engine.clock.now < r.keepsSourceUntil
+	return r.follower.isSnapshotPending || !r.state.IsLoaded && r.follower.source != nil && r.engine.clock.now < r.follower.keepsSourceUntil
 }
 
 func (e *Engine) hasLiveBacklog() bool {
@@ -110,7 +110,7 @@ func (e *Engine) confirmSnapshotBytes(s *holderStream) uint64 {
 
 // countStoredChunk precedes finishInstall.
 func (e *Engine) countStoredChunk(install *snapshotInstall, size uint64, isLast bool) {
-	if r := install.replica; r.IsLoaded || r.install != install || e.copy.startedAt == 0 {
+	if r := install.replica; r.state.IsLoaded || r.follower.install != install || e.copy.startedAt == 0 {
 		return
 	}
 	install.storedBytes += size

@@ -35,7 +35,7 @@ func TestCopyYieldsToLiveEntries(t *testing.T) {
 	c.deliverMessage(c.messages[0])
 	require.True(t, e.hasLiveBacklog(), "the feed is a second late")
 
-	s := holder.getReplica().source.holderStream
+	s := holder.getReplica().follower.source.holderStream
 	confirmedBytes := e.confirmSnapshotBytes(s)
 	e.copy.isYielding, s.snapshotBytes = true, confirmedBytes+1
 	require.Equal(t, confirmedBytes, e.confirmSnapshotBytes(s))

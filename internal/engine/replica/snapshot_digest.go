@@ -36,8 +36,8 @@ type digestRound struct {
 
 // computeDigest hashes the stored keys as of the visible index.
 func (r *replica) computeDigest() {
-	e, position, generation := r.engine, r.Visible, r.generation
-	if position.Index < r.ConsistentFrom.Index || e.maintenance.digestCount >= maxConcurrentDigests {
+	e, position, generation := r.engine, r.state.Visible, r.generation
+	if position.Index < r.state.ConsistentFrom.Index || e.maintenance.digestCount >= maxConcurrentDigests {
 		return
 	}
 	e.maintenance.digestCount++

@@ -31,11 +31,11 @@ func (e *Engine) DiscardOutdatedCopies(rangeIDs []topology.RangeID) (discardedCo
 
 // canDiscardCopy requires of a voter that a majority has committed an entry without it, as beginInstall does.
 func (r *replica) canDiscardCopy() bool {
-	if !r.IsLoaded {
-		return r.install != nil || r.engine.options.Store.CountKeys(r.id) > 0
+	if !r.state.IsLoaded {
+		return r.follower.install != nil || r.engine.options.Store.CountKeys(r.id) > 0
 	}
 	isSent := slices.ContainsFunc(r.engine.openTransfers, func(t *snapshotTransfer) bool { return t.replica == r && t.position.Index != 0 })
-	return !isSent && r.IsCopyInEpoch() && r.ReleasedIndex > r.StoredIndex && (r.voter == nil || r.ReleasedIndex > r.voter.log.GetLastIndex())
+	return !isSent && r.state.IsCopyInEpoch() && r.state.ReleasedIndex > r.state.StoredIndex && (r.voter == nil || r.state.ReleasedIndex > r.voter.log.GetLastIndex())
 }
 
 // isBatchDiscarded reports whether DiscardOutdatedCopies has queued a Clear of the range after that batch. It is safe for concurrent use.

@@ -24,13 +24,13 @@ type snapshotInstall struct {
 
 // isCopyBeingReplaced reports whether a snapshot has begun to change the stored keys.
 func (r *replica) isCopyBeingReplaced() bool {
-	return r.install != nil && (!r.install.isStaged || r.install.isComplete)
+	return r.follower.install != nil && (!r.follower.install.isStaged || r.follower.install.isComplete)
 }
 
 func (e *Engine) receiveSnapshotChunk(from *peer, d *message.Decoder) {
 	chunk, writes := d.ReadSnapshotChunk()
 	s, r, size, isLast := from.holderStream, e.getReplica(d.Range), chunk.GetCost(), chunk.IsLast
-	if s == nil || s.GetToken() != chunk.Token {
+	if s == nil || s.state.GetToken() != chunk.Token {
 		return
 	}
 	received, err := rangelog.DecodeMetadata(chunk.Metadata)
@@ -48,7 +48,7 @@ func (e *Engine) receiveSnapshotChunk(from *peer, d *message.Decoder) {
 		s.install = r.beginInstall(from, chunk.Position, chunk.AfterIndex, received)
 	}
 	install, update := s.install, storage.Update{Range: r.id, TombstoneFloor: chunk.TombstoneFloor, Writes: writes}
-	if install == nil || r.install != install {
+	if install == nil || r.follower.install != install {
 		s.snapshotBytes += size
 		return
 	}
@@ -71,7 +71,7 @@ func (e *Engine) receiveSnapshotChunk(from *peer, d *message.Decoder) {
 		e.capacity.queuedChunkCount, e.capacity.lastChunkProgressAt = e.capacity.queuedChunkCount-1, e.clock.now
 		s.snapshotBytes, from.lastChunkAt = s.snapshotBytes+size, e.clock.now
 		e.countStoredChunk(install, size, isLast)
-		if isLast && r.install == install {
+		if isLast && r.follower.install == install {
 			r.finishInstall()
 			e.counters.SnapshotCount++
 		}
@@ -86,11 +86,11 @@ func (e *Engine) isInstallStalled() bool {
 
 // beginInstall returns nil if the snapshot is of no use.
 func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex uint64, received rangelog.Metadata) *snapshotInstall {
-	if from != r.source || r.install != nil || r.engine.isInstallStalled() {
+	if from != r.follower.source || r.follower.install != nil || r.engine.isInstallStalled() {
 		return nil
 	}
-	if lineage.GetEpoch(position.Term) != r.Epoch || !r.Log.GetLast().IsBefore(position) || afterIndex > r.Visible.Index ||
-		r.ancestry.DivergesFrom(received.Membership.Origin.Ancestry) {
+	if lineage.GetEpoch(position.Term) != r.state.Epoch || !r.state.Log.GetLast().IsBefore(position) || afterIndex > r.state.Visible.Index ||
+		r.epochs.ancestry.DivergesFrom(received.Membership.Origin.Ancestry) {
 		r.followSource()
 		return nil
 	}
@@ -100,7 +100,7 @@ func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex
 	}
 	// The copy may have grown since the source compared it, and then by entries of another history.
 	if own := r.getHighestCommittedPosition(); received.Lineage.LocatePosition(own, position) == lineage.Conflicting &&
-		(afterIndex != 0 || lineage.GetEpoch(own.Term) == r.Epoch) {
+		(afterIndex != 0 || lineage.GetEpoch(own.Term) == r.state.Epoch) {
 		r.followSource()
 		return nil
 	}
@@ -112,15 +112,15 @@ func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex
 	}
 	install := &snapshotInstall{replica: r, position: position, metadata: received, isDelta: afterIndex != 0}
 	if install.isDelta {
-		install.metadata.ConsistentFrom = storage.GetLaterPosition(received.ConsistentFrom, r.ConsistentFrom)
+		install.metadata.ConsistentFrom = storage.GetLaterPosition(received.ConsistentFrom, r.state.ConsistentFrom)
 	}
 	// No majority has committed the start of an epoch: its source may be the only node that has that state (rule R8).
 	isEpochStart := lineage.Ballot(position.Term) == received.Membership.Origin.Ancestry.GetBallot()
-	if install.isStaged = isEpochStart && (r.IsLoaded || r.orphanedPosition.Index != 0); !install.isStaged {
+	if install.isStaged = isEpochStart && (r.state.IsLoaded || r.orphanedPosition.Index != 0); !install.isStaged {
 		r.invalidateCopy(install)
 		r.engine.queueUpdate(r.buildInvalidation(install))
 	}
-	r.install, r.isSnapshotPending = install, true
+	r.follower.install, r.follower.isSnapshotPending = install, true
 	r.invalidateLease()
 	return install
 }
@@ -138,7 +138,7 @@ func (r *replica) buildInvalidation(install *snapshotInstall) storage.Update {
 // invalidateCopy changes the state in memory as the result of buildInvalidation changes the store.
 func (r *replica) invalidateCopy(install *snapshotInstall) {
 	if install.isDelta {
-		r.ConsistentFrom = install.getConsistentFrom()
+		r.state.ConsistentFrom = install.getConsistentFrom()
 	} else {
 		r.unloadState()
 	}
@@ -176,20 +176,20 @@ func (e *Engine) loadClearedState(rangeID topology.RangeID, state storage.RangeS
 // It ignores the bound of canExtendLog, because the entries are in memory already.
 func (r *replica) commitFromOwnLog(position storage.Position) (isReached bool) {
 	v := r.voter
-	if v == nil || v.epoch != r.Epoch || !r.IsLoaded || r.install != nil || !v.log.HasPosition(r.Log.GetLast()) || !v.log.HasPosition(position) {
+	if v == nil || v.epoch != r.state.Epoch || !r.state.IsLoaded || r.follower.install != nil || !v.log.HasPosition(r.state.Log.GetLast()) || !v.log.HasPosition(position) {
 		return false
 	}
-	for r.Log.GetLastIndex() < position.Index {
-		r.appendCommitted(v.log.GetEntry(r.Log.GetLastIndex() + 1))
+	for r.state.Log.GetLastIndex() < position.Index {
+		r.appendCommitted(v.log.GetEntry(r.state.Log.GetLastIndex() + 1))
 	}
 	return true
 }
 
 func (r *replica) abortInstall() {
-	if r.install != nil && r.install.isStaged {
+	if r.follower.install != nil && r.follower.install.isStaged {
 		r.engine.queueUpdate(storage.Update{Range: r.id, DiscardsStaged: true})
 	}
-	r.install = nil
+	r.follower.install = nil
 	r.invalidateLease()
 	r.scheduleTick()
 }
@@ -198,18 +198,18 @@ func (r *replica) abortInstall() {
 func (r *replica) installLocalState(position storage.Position, installed rangelog.Metadata) {
 	r.engine.queueUpdate(storage.Update{Range: r.id, Applied: position, Metadata: installed.Encode()})
 	install := &snapshotInstall{replica: r, position: position, metadata: installed, isComplete: true}
-	r.install = install
+	r.follower.install = install
 	r.invalidateLease()
 	r.engine.runAfterUpdates(nil, func() {
-		if r.install == install {
+		if r.follower.install == install {
 			r.finishInstall()
 		}
 	})
 }
 
 func (r *replica) finishInstall() {
-	install := r.install
-	r.install = nil
+	install := r.follower.install
+	r.follower.install = nil
 	if r.hasHadCopy {
 		r.replacementIndex = install.position.Index
 	}

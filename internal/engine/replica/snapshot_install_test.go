@@ -24,7 +24,7 @@ func TestVoterKeepsCopyThatItsLogContinues(t *testing.T) {
 	c.runFor(10 * time.Second) // The other voters compact their logs.
 	for _, n := range c.nodes {
 		if n != voter { // As after a purge, they can send no delta.
-			require.NoError(t, n.store.Apply([]storage.Update{{TombstoneFloor: n.getReplica().Visible.Index}}))
+			require.NoError(t, n.store.Apply([]storage.Update{{TombstoneFloor: n.getReplica().state.Visible.Index}}))
 		}
 	}
 	c.setLinks(linkDelayed, transport.RaftChannel, c.nodes, c.nodes) // Rule R6 does not end, and no entry commits.
@@ -103,7 +103,7 @@ func TestVoterThatLostItsStoreTakesBoundedAppends(t *testing.T) {
 		c.nodes[testVoterCount].submitSet(make([]byte, valueBytes))
 		c.runStep()
 	}
-	require.False(t, voter.getReplica().IsLoaded)
+	require.False(t, voter.getReplica().state.IsLoaded)
 	require.InEpsilon(t, memoryBytes/8, len(voter.getVoter().log.Entries)*valueBytes, 0.5)
 	clear(c.links)
 	c.requireConvergence()

@@ -143,8 +143,8 @@ func TestSnapshotEndsBeforeItPausesItsSource(t *testing.T) {
 
 func TestShardsShareInitialSnapshotWindow(t *testing.T) {
 	e, s := newTestCluster(t).nodes[0].engine, &voterStream{}
-	s.snapshotWindow.SentBytes = policy.MinFlowWindow / 8
-	require.True(t, e.hasSnapshotRoom(s))
+	s.snapshots.window.SentBytes = policy.MinFlowWindow / 8
+	require.True(t, e.hasSnapshotCapacity(s))
 	e.options.Shard.Count = 8
-	require.False(t, e.hasSnapshotRoom(s))
+	require.False(t, e.hasSnapshotCapacity(s))
 }

@@ -94,14 +94,14 @@ func (e *Engine) runAfterUpdates(work func() error, done func()) {
 		e.stateWriter.bytesSinceCheckpoint += batchBytes
 		for _, mark := range marks {
 			if r := mark.replica; r.generation == mark.generation {
-				r.StoredIndex = mark.index
+				r.state.StoredIndex = mark.index
 				r.requestCheckpoint()
 				r.markChanged()
 			}
 		}
 		for _, mark := range marks {
 			if r := mark.replica; r.voter == nil {
-				r.compactLog(r.StoredIndex)
+				r.compactLog(r.state.StoredIndex)
 			}
 		}
 		done()
@@ -110,9 +110,9 @@ func (e *Engine) runAfterUpdates(work func() error, done func()) {
 
 // compactLog drops the committed entries up to index, which is at most storedIndex.
 func (r *replica) compactLog(index uint64) {
-	if index > r.Log.Base.Index {
-		r.BaseMembership = r.GetMembership(index)
-		r.Log.DropPrefix(index)
+	if index > r.state.Log.Base.Index {
+		r.state.BaseMembership = r.state.GetMembership(index)
+		r.state.Log.DropPrefix(index)
 		r.markChanged()
 	}
 }
@@ -127,11 +127,11 @@ func (r *replica) requestCheckpoint() {
 
 // hasDurableIndex reports whether the store has the range durably up to index, and otherwise hastens a sync.
 func (r *replica) hasDurableIndex(index uint64) bool {
-	if r.DurableIndex < index && r.StoredIndex >= index {
+	if r.state.DurableIndex < index && r.state.StoredIndex >= index {
 		r.requestCheckpoint()
 		r.engine.stateWriter.isSyncUrgent = true
 	}
-	return r.DurableIndex >= index
+	return r.state.DurableIndex >= index
 }
 
 // startCheckpointIfDue syncs the store, and compacts the logs up to the previous checkpoint, so that a replica that
@@ -144,7 +144,7 @@ func (e *Engine) startCheckpointIfDue() {
 	}
 	marks := make([]indexMark, len(e.stateWriter.checkpointReplicas))
 	for index, r := range e.stateWriter.checkpointReplicas {
-		marks[index], r.isCheckpointRequired = indexMark{r, r.generation, r.StoredIndex}, false
+		marks[index], r.isCheckpointRequired = indexMark{r, r.generation, r.state.StoredIndex}, false
 	}
 	e.stateWriter.checkpointReplicas, e.stateWriter.isSyncing, e.stateWriter.isSyncUrgent, e.stateWriter.lastSyncAt = nil, true, false, e.clock.now
 	if isRegular {
@@ -157,12 +157,12 @@ func (e *Engine) startCheckpointIfDue() {
 			if r.generation != mark.generation || r.voter == nil {
 				continue
 			}
-			r.DurableIndex = mark.index
+			r.state.DurableIndex = mark.index
 			if isRegular {
-				index := min(r.compactableIndex, r.DurableIndex)
+				index := min(r.compactableIndex, r.state.DurableIndex)
 				r.compactLog(index)
-				r.compactableIndex = r.DurableIndex
-				if r.voter.compactLog(index) && index == r.DurableIndex {
+				r.compactableIndex = r.state.DurableIndex
+				if r.voter.compactLog(index) && index == r.state.DurableIndex {
 					continue
 				}
 			}
@@ -174,5 +174,5 @@ func (e *Engine) startCheckpointIfDue() {
 func (r *replica) encodeMetadata() []byte { return r.buildMetadata().Encode() }
 
 func (r *replica) buildMetadata() rangelog.Metadata {
-	return rangelog.Metadata{Membership: r.GetMembership(r.Visible.Index), ConsistentFrom: r.ConsistentFrom, Lineage: r.Lineage.GetPrefix(r.Visible)}
+	return rangelog.Metadata{Membership: r.state.GetMembership(r.state.Visible.Index), ConsistentFrom: r.state.ConsistentFrom, Lineage: r.state.Lineage.GetPrefix(r.state.Visible)}
 }

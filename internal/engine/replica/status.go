@@ -39,7 +39,7 @@ func (e *Engine) GetStatusWithoutRanges() status.Protocol { return e.buildStatus
 func (e *Engine) buildStatus(replicas []*replica) status.Protocol {
 	e.readClock()
 	result := status.Protocol{
-		IsDraining: e.healthMonitor.drainStartedAt != 0, LeaderRangeCount: e.leadership.leaderCount, Counters: e.counters,
+		IsDraining: e.healthMonitor.drainStartedAt != 0, LeaderRangeCount: e.leadership.rangeCount, Counters: e.counters,
 		GrantDurationMs: convertToMilliseconds(e.leases.grantDuration), FeedLagMs: convertToMilliseconds(e.healthMonitor.feedLag),
 	}
 	for _, p := range e.peerList {
@@ -48,20 +48,20 @@ func (e *Engine) buildStatus(replicas []*replica) status.Protocol {
 	result.MaxRoundTripMs = convertToMilliseconds(e.timing.GetMaxRoundTrip())
 	result.CopyProgress = e.getCopyProgress()
 	e.addClockToStatus(&result)
-	if e.leadership.leaderCount > 0 && e.visibility.Load().Mode != ScheduleNone {
+	if e.leadership.rangeCount > 0 && e.visibility.Load().Mode != ScheduleNone {
 		result.LeadMs = convertToMilliseconds(e.scheduler.lead)
 	}
 	result.WaitedReadCount += e.repeatedReadCount.Load()
 	result.IsPausing = e.slowNode.isSlowVoter || e.isStarved()
 	result.IsCongested, result.QueueingLevel, result.Utilization = e.congestionMonitor.isCongested, e.congestionMonitor.load.Level, e.congestionMonitor.load.Last.Utilization
-	if e.leadership.leaderCount > 0 {
+	if e.leadership.rangeCount > 0 {
 		result.WriteRateLimit = e.leadership.admission.GetRate()
 	}
 	blocking := map[topology.NodeID]time.Duration{}
 	for _, r := range replicas {
 		r.addToStatus(&result)
-		if r.isVoting() && r.IsLoaded && r.ReleasedIndex < r.Log.GetLastIndex() {
-			blocking[r.voter.Blocker] = max(blocking[r.voter.Blocker], e.clock.now.Sub(r.Log.GetEntry(r.ReleasedIndex+1).CommittedAt))
+		if r.isVoting() && r.state.IsLoaded && r.state.ReleasedIndex < r.state.Log.GetLastIndex() {
+			blocking[r.voter.releaseTracker.Blocker] = max(blocking[r.voter.releaseTracker.Blocker], e.clock.now.Sub(r.state.Log.GetEntry(r.state.ReleasedIndex+1).CommittedAt))
 		}
 	}
 	for _, p := range e.peerList {
@@ -89,8 +89,8 @@ func (e *Engine) buildStatus(replicas []*replica) status.Protocol {
 func (r *replica) addToStatus(result *status.Protocol) {
 	e := r.engine
 	configured := e.cluster.GetVoters(r.id)
-	if r.isPlaced != r.IsLoaded || r.IsLoaded && (!slices.Equal(r.getVoters(), configured) || r.GetCommittedMembership().RemovedVoter != 0) ||
-		r.voter != nil && r.voter.roleEndsAt != 0 {
+	if r.isPlaced != r.state.IsLoaded || r.state.IsLoaded && (!slices.Equal(r.getVoters(), configured) || r.state.GetCommittedMembership().RemovedVoter != 0) ||
+		r.voter != nil && r.voter.addition.roleEndsAt != 0 {
 		result.MovingRangeCount++
 	}
 	if r.voter != nil {

@@ -18,7 +18,7 @@ func TestLeaderTransfersToNoVoterWhoseCandidacyIsIgnored(t *testing.T) {
 		leader, voters := c.findNode(consensus.Leader), c.nodes[:testVoterCount]
 		followers := slices.DeleteFunc(slices.Clone(voters), func(n *testNode) bool { return n == leader })
 		for _, n := range voters {
-			n.getVoter().termStartedAt = n.engine.clock.now.Add(-time.Millisecond)
+			n.getVoter().election.termStartedAt = n.engine.clock.now.Add(-time.Millisecond)
 			n.engine.getPeer(followers[returnedIndex].id).returnedAt = n.engine.clock.now
 		}
 		leader.engine.Drain()

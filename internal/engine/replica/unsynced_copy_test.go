@@ -17,7 +17,7 @@ func TestVoterAcknowledgesNoEntryUntilItsNewCopyIsDurable(t *testing.T) {
 	unblockQueue := voter.blockQueue(SyncQueue)
 	voter.getReplica().discardState()
 	voter.getReplica().followSource()
-	c.runUntil("the new copy", func() bool { return voter.getReplica().IsLoaded })
+	c.runUntil("the new copy", func() bool { return voter.getReplica().state.IsLoaded })
 	last := voter.getVoter().log.GetLast()
 	reply := c.nodes[testVoterCount].submitSet([]byte("frozen"))
 	c.runFor(3 * time.Second)

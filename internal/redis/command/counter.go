@@ -100,7 +100,7 @@ func parseBoundedIncrement(o *operation) error {
 
 func evaluateBoundedIncrement(e *evaluation, o *operation) error {
 	record := e.getRecord(o)
-	expiresAt, err := e.computeDeadline(o, record)
+	expiresAt, err := e.computeExpiresAt(o, record)
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ type Outcome struct {
 	Reply []byte
 	// Writes holds the final record of each changed key, with Version zero. It aliases the request and the records.
 	Writes []storage.Write
-	rangelog.DeadlineEffects
+	rangelog.ExpirationEffects
 }
 
 // UnloadedRecord stands for a record that was not loaded because those before it exceed MaxReplySize. A request
@@ -48,7 +48,7 @@ func (r *Request) GetReferencedValueSize(records []storage.Record) (size int) {
 type keyState struct {
 	storage.Record
 	isChanged bool
-	// expiredAt is the deadline of the record if its expiry is the only change, and otherwise zero.
+	// expiredAt is the expiration time of the record if its expiry is the only change, and otherwise zero.
 	expiredAt int64
 }
 
@@ -62,7 +62,7 @@ type evaluation struct {
 
 // Evaluate returns the outcome of the request, given records[i] for Keys[i]. It modifies neither.
 //
-// A record whose deadline now.Earliest has reached counts as absent, and is deleted. Relative deadlines count
+// A record whose expiration time now.Earliest has reached counts as absent, and is deleted. Relative expiration times count
 // from now.Latest. A request whose reply or writes would exceed their limit fails and changes nothing.
 func (r *Request) Evaluate(records []storage.Record, now clock.Interval) Outcome {
 	return r.EvaluateEntry(records, now, 0)
@@ -106,9 +106,9 @@ func (r *Request) EvaluateEntry(records []storage.Record, now clock.Interval, en
 		return expiries.replaceReply(AppendError(nil, protocol.NewLimitError("size of written records", size, MaxRequestSize)))
 	}
 	if !r.IsBlind {
-		outcome.RenewedDeadline = e.findRenewedDeadline(records)
+		outcome.RenewedExpiration = e.findRenewedExpiration(records)
 	}
-	outcome.HasRelativeDeadline = e.hasRelativeDeadline(r, records)
+	outcome.HasRelativeExpiration = e.hasRelativeExpiration(r, records)
 	return outcome.replaceReply(e.reply)
 }
 
@@ -148,7 +148,7 @@ func (e *evaluation) collectWrites(keys [][]byte) (outcome Outcome, size int) {
 			size += len(keys[keyIndex]) + len(state.Value)
 		}
 	}
-	outcome.ExpiredDeadlines = e.listExpiredDeadlines()
+	outcome.PassedExpirations = e.listPassedExpirations()
 	return outcome, size
 }
 

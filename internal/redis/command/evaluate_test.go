@@ -140,7 +140,7 @@ func TestExpiryOptions(t *testing.T) {
 		EXISTS a => :0`)
 }
 
-func TestKeyExpiresOnlyWhenDeadlineIsCertain(t *testing.T) {
+func TestKeyExpiresOnlyWhenExpirationIsCertain(t *testing.T) {
 	store := testStore{}
 	store.runScript(t, clock.Interval{Earliest: 998e6, Latest: 999e6 + 1}, "PSETEX a 10 1 => +OK")
 	before, after := clock.Interval{Earliest: 1010e6 - 1, Latest: 1020e6}, clock.Interval{Earliest: 1010e6, Latest: 1020e6}

@@ -18,7 +18,7 @@ const (
 	expiryAbsolute
 )
 
-// expiry is what a write does to the deadline of its key.
+// expiry is what a write does to the expiration time of its key.
 type expiry struct {
 	kind         expiryKind
 	milliseconds int64
@@ -38,11 +38,11 @@ var (
 	unitsByName = map[string]timeUnit{"EX": unitEX, "PX": unitPX, "EXAT": unitEXAT, "PXAT": unitPXAT}
 )
 
-// expiryConditions restricts a change of deadline.
+// expiryConditions restricts a change of expiration time.
 type expiryConditions struct{ ifNone, ifSet, ifGreater, ifLess bool }
 
-// pastDeadline has passed on every clock, even an unbounded one. It is never stored.
-const pastDeadline = -1
+// pastExpiration has passed on every clock, even an unbounded one. It is never stored.
+const pastExpiration = -1
 
 const nanosecondsPerMillisecond = int64(time.Millisecond)
 
@@ -79,25 +79,25 @@ func (o *operation) parsePositiveExpiry(unit timeUnit, argument []byte) error {
 	return err
 }
 
-// computeDeadline returns the ExpiresAt that the operation gives to record.
-func (e *evaluation) computeDeadline(o *operation, record storage.Record) (int64, error) {
+// computeExpiresAt returns the ExpiresAt that the operation gives to record.
+func (e *evaluation) computeExpiresAt(o *operation, record storage.Record) (int64, error) {
 	switch {
 	case o.expiry.kind == expiryClear:
 		return 0, nil
 	case o.expiry.kind == expiryKeep:
 		return record.ExpiresAt, nil
 	case o.expiry.milliseconds <= 0:
-		return pastDeadline, nil
+		return pastExpiration, nil
 	case o.expiry.kind == expiryAbsolute:
 		return o.expiry.milliseconds, nil
 	case !e.now.IsBounded():
 		return 0, errClockUnbounded
 	}
-	deadline, hasOverflowed := addIntegers(getLatestMilliseconds(e.now), o.expiry.milliseconds)
+	expiresAt, hasOverflowed := addIntegers(getLatestMilliseconds(e.now), o.expiry.milliseconds)
 	if hasOverflowed {
 		return 0, o.newExpiryError()
 	}
-	return deadline, nil
+	return expiresAt, nil
 }
 
 func newExpireParser(unit timeUnit) func(*operation) error {
@@ -127,7 +127,7 @@ func newExpireParser(unit timeUnit) func(*operation) error {
 	}
 }
 
-// allowsChange treats a current deadline of zero as infinitely late.
+// allowsChange treats a current expiration time of zero as infinitely late.
 func (c expiryConditions) allowsChange(current, proposed int64) bool {
 	if current == 0 {
 		return !c.ifSet && !c.ifGreater
@@ -137,7 +137,7 @@ func (c expiryConditions) allowsChange(current, proposed int64) bool {
 
 func evaluateExpire(e *evaluation, o *operation) error {
 	record := e.getRecord(o)
-	expiresAt, err := e.computeDeadline(o, record)
+	expiresAt, err := e.computeExpiresAt(o, record)
 	if err != nil {
 		return err
 	}
@@ -166,7 +166,7 @@ func parseGetAndExpire(o *operation) error {
 
 func evaluateGetAndExpire(e *evaluation, o *operation) error {
 	record := e.getRecord(o)
-	expiresAt, err := e.computeDeadline(o, record)
+	expiresAt, err := e.computeExpiresAt(o, record)
 	if err != nil {
 		return err
 	}
@@ -179,11 +179,11 @@ func evaluateGetAndExpire(e *evaluation, o *operation) error {
 
 func evaluatePersist(e *evaluation, o *operation) error {
 	record := e.getRecord(o)
-	hasDeadline := record.Exists && record.ExpiresAt != 0
-	if hasDeadline {
+	hasExpiration := record.Exists && record.ExpiresAt != 0
+	if hasExpiration {
 		e.setValue(o.keyIndexes[0], record.Value, 0)
 	}
-	e.reply = appendBoolean(e.reply, hasDeadline)
+	e.reply = appendBoolean(e.reply, hasExpiration)
 	return nil
 }
 

@@ -147,7 +147,7 @@ func (e *evaluation) evaluateOnce(o *operation) error {
 // storeOnceReply runs the command, and stores even an error reply. If it returns an error, it has changed nothing.
 func (e *evaluation) storeOnceReply(o *operation) error {
 	retention := operation{spec: o.spec, options: options{expiry: expiry{expiryRelative, o.once.retentionMilliseconds}}}
-	expiresAt, err := e.computeDeadline(&retention, e.states[o.once.keyIndex].Record)
+	expiresAt, err := e.computeExpiresAt(&retention, e.states[o.once.keyIndex].Record)
 	if err != nil {
 		return err
 	}

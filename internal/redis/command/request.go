@@ -115,7 +115,7 @@ func Parse(protocol int, arguments [][]byte) (*Request, error) {
 
 // ParseTransaction is like Parse for the commands between MULTI and EXEC. A transaction may have no keys.
 func ParseTransaction(protocol int, watches []Watch, commands [][][]byte) (*Request, error) {
-	watches, commands, err := encodeOnceCommands(encodeWatchDeadlines(watches), commands)
+	watches, commands, err := encodeOnceCommands(encodeWatchExpirations(watches), commands)
 	if err != nil {
 		return nil, err
 	}

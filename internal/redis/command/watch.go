@@ -20,21 +20,21 @@ type Watch struct {
 	// Digest is the result of computeDigest. It detects a write that Version misses: after a recovery that drops
 	// entries, the log uses their indexes again.
 	Digest uint64
-	// ExpiresAt is the key's deadline, which is compared too: a short value and its deadline can change in matching bits
+	// ExpiresAt is the key's expiration time, which is compared too: a short value and its expiration time can change in matching bits
 	// and keep their Digest. It is zero if the key has none, or if a node of an earlier release has answered WATCH.
 	ExpiresAt int64
 }
 
-// deadlineFlag marks a watch on the wire whose version holds Watch.ExpiresAt. No record has so high a version, so
+// expirationFlag marks a watch on the wire whose version holds Watch.ExpiresAt. No record has so high a version, so
 // a leader of an earlier release only compares the digest again.
-const deadlineFlag = 1 << 63
+const expirationFlag = 1 << 63
 
-// encodeWatchDeadlines returns the wire form of watches, which it does not modify.
-func encodeWatchDeadlines(watches []Watch) []Watch {
+// encodeWatchExpirations returns the wire form of watches, which it does not modify.
+func encodeWatchExpirations(watches []Watch) []Watch {
 	encoded := slices.Clip(watches)
 	for _, watch := range watches {
 		if watch.ExpiresAt != 0 {
-			encoded = append(encoded, Watch{Key: watch.Key, Version: deadlineFlag | uint64(watch.ExpiresAt), Digest: watch.Digest})
+			encoded = append(encoded, Watch{Key: watch.Key, Version: expirationFlag | uint64(watch.ExpiresAt), Digest: watch.Digest})
 		}
 	}
 	return encoded
@@ -54,7 +54,7 @@ func computeDigest(record *storage.Record) uint64 {
 	return xxh3.HashSeed(record.Value, uint64(record.ExpiresAt))>>1 ^ uint64(record.Encoding)<<1 | 1
 }
 
-// readWatches appends the Version and the Digest of each record, and then each deadline, which earlier releases ignore.
+// readWatches appends the Version and the Digest of each record, and then each expiration time, which earlier releases ignore.
 func readWatches(reply []byte, _ int, records []storage.Record, _ clock.Interval) []byte {
 	reply = AppendArrayHeader(reply, 3*len(records))
 	for index := range records {
@@ -101,7 +101,7 @@ func (e *evaluation) isAnyModified(watches []watchedKey) bool {
 	for _, watch := range watches {
 		state := &e.states[watch.keyIndex]
 		if state.isChanged || state.Version > watch.version || computeDigest(&state.Record) != watch.digest ||
-			watch.version&deadlineFlag != 0 && watch.version != deadlineFlag|uint64(state.ExpiresAt) {
+			watch.version&expirationFlag != 0 && watch.version != expirationFlag|uint64(state.ExpiresAt) {
 			return true
 		}
 	}

@@ -69,7 +69,7 @@ func TestWatchDetectsWriteWithEqualDigestAtReusedIndex(t *testing.T) {
 	require.Equal(t, "_", testStore{"a": written}.execute(t, request, testTime))
 }
 
-func TestWatchReplyOfEarlierReleaseHasNoDeadlines(t *testing.T) {
+func TestWatchReplyOfEarlierReleaseHasNoExpirations(t *testing.T) {
 	watches, err := ParseWatchReply(splitArguments("a"), []byte("*2\r\n:7\r\n:9\r\n"))
 	require.NoError(t, err)
 	require.Equal(t, []Watch{{Key: []byte("a"), Version: 7, Digest: 9}}, watches)

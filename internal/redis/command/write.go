@@ -49,7 +49,7 @@ func newExpiringSetParser(unit timeUnit) func(*operation) error {
 
 func evaluateSet(e *evaluation, o *operation) error {
 	record := e.getRecord(o)
-	expiresAt, err := e.computeDeadline(o, record)
+	expiresAt, err := e.computeExpiresAt(o, record)
 	if err != nil {
 		return err
 	}

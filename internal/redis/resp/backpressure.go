@@ -15,8 +15,8 @@ const (
 	// reserveFactor is how many times its own usage a connection must leave free. Connections that hold much memory
 	// therefore stop first, and cannot take the share of those that hold little.
 	reserveFactor = 8
-	// connectionAllowance is the memory that a connection may hold whatever the others do.
-	connectionAllowance = 16 << 10
+	// reservedConnectionBytes is the memory that a connection may hold whatever the others do.
+	reservedConnectionBytes = 16 << 10
 	// maxQueuedWriteSize is the size of the writes that may wait for admission before the connections that have more than
 	// an equal share of it pause. It keeps the Backend busy, and the wait far below the Backend's timeout.
 	maxQueuedWriteSize = 512 << 10
@@ -46,22 +46,22 @@ type memoryBudget struct {
 
 func (b *memoryBudget) addUsage(size int) { b.used.Add(int64(size)) }
 
-func (b *memoryBudget) isScarce() bool { return int(b.used.Load()) > b.limit/2 }
+func (b *memoryBudget) isAboveHalfLimit() bool { return int(b.used.Load()) > b.limit/2 }
 
 // getReserve returns the memory that a connection must leave free if it holds ownSize bytes.
 func (b *memoryBudget) getReserve(ownSize int) int { return min(reserveFactor*ownSize, b.limit/4) }
 
-// checkRoom returns an error unless a connection that holds ownSize bytes may take size more.
-func (b *memoryBudget) checkRoom(size, ownSize int) error {
-	if total, limit := int(b.used.Load())+size, b.limit-b.getReserve(ownSize+size); total > limit && ownSize+size > connectionAllowance {
+// checkMemoryLimit returns an error unless a connection that holds ownSize bytes may take size more.
+func (b *memoryBudget) checkMemoryLimit(size, ownSize int) error {
+	if total, limit := int(b.used.Load())+size, b.limit-b.getReserve(ownSize+size); total > limit && ownSize+size > reservedConnectionBytes {
 		return fmt.Errorf("total client memory %d exceeds the limit of %d for a connection that holds %d", total, limit, ownSize+size)
 	}
 	return nil
 }
 
-// checkAdmission is checkRoom for a command that has had no effect, and that may fit later.
+// checkAdmission is checkMemoryLimit for a command that has had no effect, and that may fit later.
 func (b *memoryBudget) checkAdmission(size, ownSize int) error {
-	if err := b.checkRoom(size, ownSize); err != nil {
+	if err := b.checkMemoryLimit(size, ownSize); err != nil {
 		return fmt.Errorf("TRYAGAIN the command was not executed (%w)", err)
 	}
 	return nil
@@ -166,7 +166,7 @@ func (p *pipeline) AddQueuedWrites(delta, requestSize int) {
 
 // limitReply bounds the memory that backpressure cannot: the size of a reply is unknown at submission.
 func (p *pipeline) limitReply(isReadOnly bool, reply []byte) []byte {
-	err := p.server.memory.checkRoom(len(reply), p.memorySize)
+	err := p.server.memory.checkMemoryLimit(len(reply), p.memorySize)
 	if size, limit := p.memorySize+len(reply), 2*p.server.options.MaxConnectionMemory; size > limit {
 		err = protocol.NewLimitError("connection memory", size, limit)
 	}

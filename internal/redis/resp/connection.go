@@ -142,7 +142,7 @@ func (c *connection) handleInput() (isFinished bool) {
 // yieldProcessor counts large buffers meanwhile, or drops them, because every connection may be runnable at once.
 func (c *connection) yieldProcessor() {
 	if size := cap(c.values) + cap(c.output) + cap(c.tlsRecords); size > 2*maxRetainedSize {
-		if c.server.memory.isScarce() {
+		if c.server.memory.isAboveHalfLimit() {
 			c.dropBuffersAbove(0)
 		} else {
 			c.server.memory.addUsage(size)
@@ -204,7 +204,7 @@ func (c *connection) consumeInput(size int) {
 			commandCount++
 		}
 		// A client that does not read leaves a whole batch in the budget, so batches are small while that is scarce.
-		if len(c.output) >= outputBatchSize || len(c.output) >= initialOutputSize && c.server.memory.isScarce() {
+		if len(c.output) >= outputBatchSize || len(c.output) >= initialOutputSize && c.server.memory.isAboveHalfLimit() {
 			c.sendOutput()
 			// Otherwise each connection with a backlog runs for a whole time slice before the engine renews a lease.
 			c.yieldProcessor()

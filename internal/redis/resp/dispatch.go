@@ -56,7 +56,7 @@ func (c *connection) executeCommand(arguments [][]byte) {
 		c.replyWithError(arguments[0], err, isWatched)
 	} else if size := len(c.output) - c.replyOffset; size > outputBatchSize {
 		// Only commands without effect have large immediate replies.
-		if err := c.server.memory.checkRoom(size, 0); err != nil {
+		if err := c.server.memory.checkMemoryLimit(size, 0); err != nil {
 			c.output = append(c.output[:c.replyOffset], encodeDiscardedReply(true, err)...)
 		}
 	}

@@ -237,7 +237,7 @@ func startSite(t testing.TB, options Options) *testSite {
 		clusterListener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		site.clusterClientAddresses = append(site.clusterClientAddresses, clusterListener.Addr().String())
-		options.NodeID, options.Keyspace = nodes[index].ID, site.fakeBackend
+		options.NodeID, options.KeyScanner = nodes[index].ID, site.fakeBackend
 		options.PrefetchKeys = func([]topology.Slot, [][]byte, [][]byte) {}
 		server := NewServer(site.fakeBackend, options)
 		server.getTime = func() time.Time {

@@ -19,7 +19,7 @@ func TestSmallCommandsSucceedWhileOthersHoldAllMemory(t *testing.T) {
 		EXEC => [+OK [v...`)
 }
 
-func TestConnectionKeepsNoLargeBufferWhileMemoryIsScarce(t *testing.T) {
+func TestConnectionKeepsNoLargeBufferAboveHalfTheMemoryLimit(t *testing.T) {
 	c := &connection{server: NewServer(new(fakeBackend), Options{}), workspace: &workspace{values: make([]byte, 1<<20)}}
 	c.yieldProcessor()
 	require.NotNil(t, c.values)

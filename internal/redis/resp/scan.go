@@ -38,9 +38,9 @@ func getBucket(key []byte, cluster *topology.Cluster) uint64 {
 // scope, or, to bound the work, after an aligned block of 2^n buckets with at least minHiddenKeyCount hidden keys.
 // Counting hidden keys from the cursor instead would let a client find one by comparing adjacent cursors.
 type pageScanner struct {
-	keyspace Keyspace
-	cluster  *topology.Cluster
-	limit    int
+	keyScanner KeyScanner
+	cluster    *topology.Cluster
+	limit      int
 	// isReadable is nil for a user who may read every key.
 	isReadable func(key []byte) bool
 
@@ -62,7 +62,7 @@ func (p *pageScanner) scanPage(ctx context.Context, selected scope, bucket uint6
 			batchSize += hiddenKeyBatchSize
 		}
 		var batch [][]byte
-		batch, position, err = p.keyspace.ScanKeys(ctx, position, intervals[0].End, batchSize)
+		batch, position, err = p.keyScanner.ScanKeys(ctx, position, intervals[0].End, batchSize)
 		if err != nil {
 			return 0, err
 		}

@@ -28,9 +28,9 @@ const (
 	rejectionTimeout  = 2 * time.Second
 )
 
-// Keyspace enumerates the keys of a site. A result reflects every write that was acknowledged before the call, but is
+// KeyScanner enumerates the keys of a site. A result reflects every write that was acknowledged before the call, but is
 // not atomic. Its methods are safe for concurrent use.
-type Keyspace interface {
+type KeyScanner interface {
 	CountKeys(ctx context.Context, intervals []RangeInterval) (int64, error)
 	// ScanKeys returns about limit keys in the order of their positions: all keys from position up to next, which is
 	// above position and at most the start of the range end. A key's position is its range, followed by its
@@ -56,8 +56,8 @@ type Options struct {
 	GetClusterClientAddress func(*topology.Node) string
 	// Version is the product version that INFO reports.
 	Version string
-	// Keyspace serves DBSIZE and SCAN, which fail if it is nil.
-	Keyspace Keyspace
+	// KeyScanner serves DBSIZE and SCAN, which fail if it is nil.
+	KeyScanner KeyScanner
 	// GetUsage, if not nil, describes the node for INFO, with the keys of intervals. It does not wait for other nodes.
 	GetUsage func(intervals []RangeInterval) Usage
 	// CheckServing, if not nil, returns the error with which health checks fail, or nil. It does not block.

@@ -113,7 +113,7 @@ func (c *recordCache) isEvicted(position uint64, recordBytes int) bool {
 	return c.head.Load() > position+ringBytes || position%ringBytes+getItemBytes(recordBytes) > c.usableBytes.Load()
 }
 
-func (c *recordCache) hasRoom(recordBytes int) bool {
+func (c *recordCache) hasCapacity(recordBytes int) bool {
 	return c.head.Load()+getItemBytes(recordBytes) <= uint64(len(c.ring))+c.usableBytes.Load()
 }
 
@@ -153,7 +153,7 @@ func (c *recordCache) offerRecord(key fingerprint, address logAddress, verified 
 	bucket := c.getBucket(key)
 	word, _ := bucket.findWord(key)
 	if word == nil {
-		if word = bucket.chooseWord(key, c.head.Load()-uint64(len(c.ring))); word.Load() != 0 || !c.hasRoom(len(verified)) {
+		if word = bucket.chooseWord(key, c.head.Load()-uint64(len(c.ring))); word.Load() != 0 || !c.hasCapacity(len(verified)) {
 			word.Store(key.hash << 48)
 			return
 		}
@@ -209,7 +209,7 @@ func (c *recordCache) replaceRecord(key fingerprint, previous cachedRecord, addr
 	switch {
 	case position != 0 && getItemBytes(len(written)) <= getItemBytes(previous.size):
 		c.writeItem(position, address, written)
-	case !c.hasRoom(len(written)): // If the key was cached, its next miss admits it.
+	case !c.hasCapacity(len(written)): // If the key was cached, its next miss admits it.
 	case word != nil:
 		c.insertItem(word, key, address, written)
 	default:

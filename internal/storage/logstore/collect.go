@@ -102,7 +102,7 @@ func (s *Store) chooseVictim() (victim *segment) {
 	highestBenefit := 0.0
 	for _, sealed := range slices.Concat(s.segments, s.coldSegments) {
 		isEligible := sealed.isCold && sealed != s.collector.output || sealed.number < s.firstReplayedNumber && !sealed.isCold
-		share := float64(s.slotLiveBytes[sealed.slot]) / float64(sealed.size+1)
+		share := float64(s.segmentLiveBytes[sealed.segmentIndex]) / float64(sealed.size+1)
 		benefit := (1 - share) / (share + 0.01) * math.Sqrt(float64(s.lastSegmentNumber-sealed.number+1))
 		if isEligible && share < maxVictimLivePercent/100.0 && benefit > highestBenefit {
 			victim, highestBenefit = sealed, benefit
@@ -153,7 +153,7 @@ func (s *Store) newSequentialReader(source *segment, y *yielder) io.ReaderAt {
 func (s *Store) getLiveBytes(holder *segment) int64 {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	return s.slotLiveBytes[holder.slot]
+	return s.segmentLiveBytes[holder.segmentIndex]
 }
 
 func (s *Store) deleteVictim() error {
@@ -229,7 +229,7 @@ func (s *Store) addCandidate(encoded record, offset int64) error {
 	if err := encoded.decodeWrite(&write); err != nil {
 		return err
 	}
-	key, source := indexKey{encoded.getRangeID(), s.getFingerprint(write.Key)}, newLocation(c.victim.slot, offset, len(encoded), write.Exists)
+	key, source := indexKey{encoded.getRangeID(), s.getFingerprint(write.Key)}, newLocation(c.victim.segmentIndex, offset, len(encoded), write.Exists)
 	c.candidates = append(c.candidates, candidate{move{indexKey: key, source: source}, encoded})
 	return nil
 }
@@ -239,7 +239,7 @@ func (s *Store) copyLiveCandidates() {
 	s.prefetchEntries(len(c.candidates), func(index int) indexKey { return c.candidates[index].indexKey })
 	for _, next := range c.candidates {
 		if s.findMovedEntry(&next.move) != nil {
-			next.target = newLocation(c.output.slot, c.output.size+int64(len(c.buffer)), len(next.encoded), !next.source.isTombstone())
+			next.target = newLocation(c.output.segmentIndex, c.output.size+int64(len(c.buffer)), len(next.encoded), !next.source.isTombstone())
 			c.moves, c.buffer = append(c.moves, next.move), append(c.buffer, next.encoded...)
 		}
 	}
@@ -294,8 +294,8 @@ func (s *Store) applyMoves(moves []move) error {
 		// Readers may use the copy at once, and a checkpoint that has it is not published unless the write succeeds.
 		atomic.StoreUint64(&found.location, uint64(pending.target))
 		s.cache.moveRecord(pending.key, s.identifyRecord(pending.source), s.identifyRecord(pending.target).address)
-		s.slotLiveBytes[pending.source.getSlot()] -= int64(pending.source.getSize())
-		s.slotLiveBytes[pending.target.getSlot()] += int64(pending.source.getSize())
+		s.segmentLiveBytes[pending.source.getSegmentIndex()] -= int64(pending.source.getSize())
+		s.segmentLiveBytes[pending.target.getSegmentIndex()] += int64(pending.source.getSize())
 		buffer = appendMove(buffer, pending.rangeID, found)
 		header.writeCount++
 	}

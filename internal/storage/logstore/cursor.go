@@ -67,7 +67,7 @@ func (s *Store) OpenCursor(rangeID topology.RangeID, afterVersion uint64) (stora
 	c.segments = make(map[int]*segment, len(s.segments)+len(s.coldSegments))
 	for _, held := range slices.Concat(s.segments, s.coldSegments) {
 		held.referenceCount.Add(1)
-		c.segments[held.slot] = held
+		c.segments[held.segmentIndex] = held
 	}
 	c.index.cursors, s.cursorOpenTimes[c] = append(c.index.cursors, c), time.Now()
 	return c, nil
@@ -111,18 +111,18 @@ func (c *cursor) copyRemainingPages() {
 	c.detachFromIndex()
 	mutex.Unlock()
 	slices.SortFunc(c.locations, func(left, right location) int { return cmp.Compare(left&^tombstoneBit, right&^tombstoneBit) })
-	for slot := range c.segments {
-		if _, isUsed := slices.BinarySearchFunc(c.locations, slot, func(l location, slot int) int { return l.getSlot() - slot }); !isUsed {
-			c.releaseSegment(slot)
+	for segmentIndex := range c.segments {
+		if _, isUsed := slices.BinarySearchFunc(c.locations, segmentIndex, func(l location, segmentIndex int) int { return l.getSegmentIndex() - segmentIndex }); !isUsed {
+			c.releaseSegment(segmentIndex)
 		}
 	}
 }
 
-func (c *cursor) releaseSegment(slot int) {
-	if err := c.segments[slot].releaseReference(); err != nil {
+func (c *cursor) releaseSegment(segmentIndex int) {
+	if err := c.segments[segmentIndex].releaseReference(); err != nil {
 		slog.Error("closing a segment of a store cursor failed", "error", err)
 	}
-	delete(c.segments, slot)
+	delete(c.segments, segmentIndex)
 }
 
 func (c *cursor) GetTombstoneFloor() uint64 { return c.tombstoneFloor }
@@ -132,7 +132,7 @@ func selectRead(locations []location) (recordCount int, length int64) {
 	first := locations[0]
 	for _, next := range locations {
 		distance := next.getOffset() - first.getOffset()
-		if recordCount > 0 && (next.getSlot() != first.getSlot() || distance > length+maxGapBytes || distance+int64(next.getSize()) > yieldBytes) {
+		if recordCount > 0 && (next.getSegmentIndex() != first.getSegmentIndex() || distance > length+maxGapBytes || distance+int64(next.getSize()) > yieldBytes) {
 			break
 		}
 		recordCount, length = recordCount+1, max(length, distance+int64(next.getSize()))
@@ -143,19 +143,19 @@ func selectRead(locations []location) (recordCount int, length int64) {
 // fillBuffer leaves the buffer short if the file is.
 func (c *cursor) fillBuffer() error {
 	first := c.locations[0]
-	if c.bufferStart != 0 && c.bufferStart.getSlot() != first.getSlot() {
-		c.releaseSegment(c.bufferStart.getSlot())
+	if c.bufferStart != 0 && c.bufferStart.getSegmentIndex() != first.getSegmentIndex() {
+		c.releaseSegment(c.bufferStart.getSegmentIndex())
 	}
 	recordCount, length := selectRead(c.locations)
 	c.prefetchedCount, c.prefetchedReadCount = max(c.prefetchedCount, recordCount), max(c.prefetchedReadCount-1, 0)
 	for ; c.prefetchCredit > 0 && c.prefetchedReadCount < prefetchCount && c.prefetchedCount < len(c.locations); c.prefetchCredit-- {
 		next := c.locations[c.prefetchedCount]
 		nextCount, nextLength := selectRead(c.locations[c.prefetchedCount:])
-		c.segments[next.getSlot()].file.Advise(disk.Prefetch, next.getOffset(), nextLength)
+		c.segments[next.getSegmentIndex()].file.Advise(disk.Prefetch, next.getOffset(), nextLength)
 		c.prefetchedCount, c.prefetchedReadCount = c.prefetchedCount+nextCount, c.prefetchedReadCount+1
 	}
 	c.buffer = slices.Grow(c.buffer[:0], int(length))[:length]
-	readBytes, isMiss, err := readPolling(c.segments[first.getSlot()].file, c.buffer, first.getOffset(), c.store.options.ShouldYield)
+	readBytes, isMiss, err := readPolling(c.segments[first.getSegmentIndex()].file, c.buffer, first.getOffset(), c.store.options.ShouldYield)
 	if isMiss {
 		c.prefetchCredit = prefetchesPerMiss
 	}
@@ -181,7 +181,7 @@ func (c *cursor) Next() (write storage.Write, isValid bool, err error) {
 	} else if err == nil {
 		encoded := record(c.buffer[start:][:source.getSize()])
 		if err = encoded.verifyWrite(c.rangeID, source, &write); err != nil {
-			err = c.store.repairWrite(err, c.rangeID, c.segments[source.getSlot()], source, encoded, &write)
+			err = c.store.repairWrite(err, c.rangeID, c.segments[source.getSegmentIndex()], source, encoded, &write)
 		}
 		if err != nil && c.readRepairedWrite(source, encoded, &write) {
 			err = nil
@@ -200,7 +200,7 @@ func (c *cursor) readRepairedWrite(source location, encoded record, write *stora
 	s := c.store
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	repaired, isRepaired := c.repairedEntries[c.segments[source.getSlot()].getAddress(source.getOffset())]
+	repaired, isRepaired := c.repairedEntries[c.segments[source.getSegmentIndex()].getAddress(source.getOffset())]
 	if !isRepaired || s.getRange(c.rangeID) != c.openedIndex {
 		return false
 	}
@@ -209,12 +209,12 @@ func (c *cursor) readRepairedWrite(source location, encoded record, write *stora
 		return false
 	}
 	target := current.getLocation()
-	return target.getSize() == source.getSize() && s.readWrite(c.rangeID, s.slots[target.getSlot()].Load(), target, encoded, write) == nil
+	return target.getSize() == source.getSize() && s.readWrite(c.rangeID, s.segmentTable[target.getSegmentIndex()].Load(), target, encoded, write) == nil
 }
 
 // reportReadError fails only the cursor if the damaged record has become garbage since the cursor was opened.
 func (c *cursor) reportReadError(source location, err error) error {
-	holder := c.segments[source.getSlot()]
+	holder := c.segments[source.getSegmentIndex()]
 	err = holder.wrapError(source.getOffset(), err)
 	if live, _ := findNextEntry(c.store.iterateRangeEntries(c.rangeID), holder, source.getOffset()); errors.Is(err, errInvalidRecord) && location(live.location) != source {
 		return errors.Join(storage.ErrCursorOutdated, err)
@@ -232,8 +232,8 @@ func (c *cursor) Close() {
 		c.store.detectSlowCursor(time.Now())
 		delete(c.store.cursorOpenTimes, c)
 		c.store.writeMutex.Unlock()
-		for slot := range c.segments {
-			c.releaseSegment(slot)
+		for segmentIndex := range c.segments {
+			c.releaseSegment(segmentIndex)
 		}
 	})
 }

@@ -23,7 +23,7 @@ const (
 )
 
 func (g *segment) getHintName() string {
-	return fmt.Sprintf(segmentNameFormat, g.number, g.slot, hintExtension)
+	return fmt.Sprintf(segmentNameFormat, g.number, g.segmentIndex, hintExtension)
 }
 
 // writeHintsIfDue writes hints if replay would otherwise read more than maxUnhintedBytes of values.
@@ -102,7 +102,7 @@ func (s *Store) appendIndexChanges(hint []byte, source *segment, reader *recordR
 	positions := map[topology.RangeID]storage.Position{}
 	var batch replayedBatch
 	for reader.offset < endOffset && len(hint) < maxBytes {
-		if err := s.readBatch(reader, source.slot, &batch); err != nil {
+		if err := s.readBatch(reader, source.segmentIndex, &batch); err != nil {
 			return nil, source.wrapError(reader.offset, err)
 		}
 		for header, entries := range batch.iterateUpdates() {

@@ -115,9 +115,9 @@ func (r *interleaving) runStep() {
 // checkReplayedEntries requires that replay refers to no record that collection takes for garbage.
 func (r *interleaving) checkReplayedEntries() {
 	replayed := r.openOn(r.fileSystem.Clone(), nil)
-	for slot, liveBytes := range &replayed.slotLiveBytes {
-		if liveBytes > r.store.slotLiveBytes[slot] {
-			r.t.Fatalf("slot %d has %d live bytes after replay, and %d in memory", slot, liveBytes, r.store.slotLiveBytes[slot])
+	for segmentIndex, liveBytes := range &replayed.segmentLiveBytes {
+		if liveBytes > r.store.segmentLiveBytes[segmentIndex] {
+			r.t.Fatalf("slot %d has %d live bytes after replay, and %d in memory", segmentIndex, liveBytes, r.store.segmentLiveBytes[segmentIndex])
 		}
 	}
 	require.NoError(r.t, replayed.Close())

@@ -103,7 +103,7 @@ func (s *Store) prepareSamples(listed manifest) error {
 		if !opened.isCold || opened.sample.size == opened.size {
 			continue
 		}
-		if err := s.repairTail(opened, getLiveEndOffsets()[opened.slot]); err != nil {
+		if err := s.repairTail(opened, getLiveEndOffsets()[opened.segmentIndex]); err != nil {
 			return err
 		}
 	}
@@ -112,10 +112,10 @@ func (s *Store) prepareSamples(listed manifest) error {
 
 // findLiveEndOffsets returns the end of the last live record of each slot. A cold segment is durable up to there.
 func (s *Store) findLiveEndOffsets() []int64 {
-	endOffsets := make([]int64, slotCount)
+	endOffsets := make([]int64, maxSegmentCount)
 	for next := range s.iterateAllEntries() {
 		live := location(next.location)
-		endOffsets[live.getSlot()] = max(endOffsets[live.getSlot()], live.getOffset()+int64(live.getSize()))
+		endOffsets[live.getSegmentIndex()] = max(endOffsets[live.getSegmentIndex()], live.getOffset()+int64(live.getSize()))
 	}
 	return endOffsets
 }

@@ -11,25 +11,25 @@ import (
 type location uint64
 
 const (
-	sizeBits      = 21
-	offsetBits    = 27
-	slotCount     = 1 << 15
-	maxWriteBytes = 1<<sizeBits - 1
-	tombstoneBit  = 1 << 63
+	sizeBits        = 21
+	offsetBits      = 27
+	maxSegmentCount = 1 << 15
+	maxWriteBytes   = 1<<sizeBits - 1
+	tombstoneBit    = 1 << 63
 )
 
-func newLocation(slot int, offset int64, size int, exists bool) location {
-	packed := location(slot)<<(offsetBits+sizeBits) | location(offset)<<sizeBits | location(size)
+func newLocation(segmentIndex int, offset int64, size int, exists bool) location {
+	packed := location(segmentIndex)<<(offsetBits+sizeBits) | location(offset)<<sizeBits | location(size)
 	if !exists {
 		packed |= tombstoneBit
 	}
 	return packed
 }
 
-func (l location) getSlot() int      { return int(l>>(offsetBits+sizeBits)) % slotCount }
-func (l location) getOffset() int64  { return int64(l>>sizeBits) & (1<<offsetBits - 1) }
-func (l location) getSize() int      { return int(l & maxWriteBytes) }
-func (l location) isTombstone() bool { return l&tombstoneBit != 0 }
+func (l location) getSegmentIndex() int { return int(l>>(offsetBits+sizeBits)) % maxSegmentCount }
+func (l location) getOffset() int64     { return int64(l>>sizeBits) & (1<<offsetBits - 1) }
+func (l location) getSize() int         { return int(l & maxWriteBytes) }
+func (l location) isTombstone() bool    { return l&tombstoneBit != 0 }
 
 // fingerprint stands for a key within its range, so that Apply reads nothing. It has 48 bits of scan position and
 // 47 bits of a keyed hash, which clients cannot predict. Get compares the full key.

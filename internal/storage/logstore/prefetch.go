@@ -96,7 +96,7 @@ func (s *Store) PrefetchKeys(rangeIDs []topology.RangeID, keys, items [][]byte) 
 // startDiskRead skips a record that the record cache seems to have. A race only wastes or omits a read.
 func (s *Store) startDiskRead(key fingerprint, source location) {
 	_, position := s.cache.getBucket(key).findWord(key)
-	holder := s.slots[source.getSlot()].Load()
+	holder := s.segmentTable[source.getSegmentIndex()].Load()
 	if holder != nil && s.cache.getItem(position, holder.getAddress(source.getOffset()), source.getSize()) == nil {
 		holder.file.Advise(disk.Prefetch, source.getOffset(), int64(source.getSize()))
 	}

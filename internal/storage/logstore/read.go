@@ -27,7 +27,7 @@ func (s *Store) findRecord(rangeID topology.RangeID, key fingerprint) (source lo
 		}
 		if source = found.getLocation(); source.isTombstone() {
 			holder, version = nil, found.getVersion() // An earlier attempt may have found a value.
-		} else if holder = s.slots[source.getSlot()].Load(); holder == nil {
+		} else if holder = s.segmentTable[source.getSegmentIndex()].Load(); holder == nil {
 			continue
 		}
 		// If the entry is still current, the slot was not reused before it was loaded.
@@ -54,7 +54,7 @@ func (s *Store) readCurrentRecord(rangeID topology.RangeID, key fingerprint, buf
 		*buffer = slices.Grow(*buffer, source.getSize())
 		encoded := record((*buffer)[len(*buffer):][:source.getSize()])
 		err := s.readWrite(rangeID, holder, source, encoded, write)
-		if errors.Is(err, fs.ErrClosed) && s.slots[holder.slot].Load() != holder {
+		if errors.Is(err, fs.ErrClosed) && s.segmentTable[holder.segmentIndex].Load() != holder {
 			continue // Garbage collection has moved the record.
 		}
 		if !waitsForRepair && errors.Is(err, storage.ErrCorrupt) {

@@ -97,12 +97,12 @@ func (s *Store) recoverLog(requiredAddress logAddress, revision uint64) error {
 	if revision < checkpointRevision {
 		purgeRecords = s.purgeUpToFloors()
 	}
-	for slot, liveBytes := range &s.slotLiveBytes {
+	for segmentIndex, liveBytes := range &s.segmentLiveBytes {
 		if liveBytes == 0 {
 			continue
 		}
-		if holder := s.slots[slot].Load(); holder == nil || holder.size < liveBytes || holder.isDiscarded(endAddress) {
-			return fmt.Errorf("%w: the segment *-%05d.*, with %d live bytes, is missing or truncated", storage.ErrCorrupt, slot, liveBytes)
+		if holder := s.segmentTable[segmentIndex].Load(); holder == nil || holder.size < liveBytes || holder.isDiscarded(endAddress) {
+			return fmt.Errorf("%w: the segment *-%05d.*, with %d live bytes, is missing or truncated", storage.ErrCorrupt, segmentIndex, liveBytes)
 		}
 	}
 	if err = s.truncateLog(endAddress); err == nil && len(purgeRecords) > 0 {
@@ -219,7 +219,7 @@ func (s *Store) replaySegments() (endAddress logAddress, _ error) {
 
 // replaySegment applies the valid batches that follow the start record, and returns their end.
 func (s *Store) replaySegment(replayed *segment, reader *recordReader, batch *replayedBatch) (logAddress, error) {
-	batch.slot = replayed.slot
+	batch.segmentIndex = replayed.segmentIndex
 	if hint := s.readHint(replayed); hint != nil {
 		if hint.getKind() == hintKind { // Otherwise truncateLog removes it, so that a downgrade does not replay it.
 			s.hintedNumber = replayed.number
@@ -229,7 +229,7 @@ func (s *Store) replaySegment(replayed *segment, reader *recordReader, batch *re
 	reader.file, reader.chunkBytes = &prefetchingReader{file: replayed.file, distance: 8 * readChunkBytes}, 0
 	for {
 		endAddress := replayed.getAddress(reader.offset)
-		if err := s.readBatch(reader, replayed.slot, batch); err == nil {
+		if err := s.readBatch(reader, replayed.segmentIndex, batch); err == nil {
 			s.replayBatch(batch)
 		} else if !errors.Is(err, errInvalidRecord) {
 			return 0, err
@@ -244,14 +244,14 @@ func (s *Store) replayBatch(batch *replayedBatch) {
 	for header, entries := range batch.iterateUpdates() {
 		s.applyHeader(header)
 		for range entries {
-			s.replayEntry(batch.entries, entryIndex, batch.slot)
+			s.replayEntry(batch.entries, entryIndex, batch.segmentIndex)
 			entryIndex++
 		}
 	}
 }
 
 // replayEntry is called with ascending values of index.
-func (s *Store) replayEntry(entries []rangeEntry, index, replayedSlot int) {
+func (s *Store) replayEntry(entries []rangeEntry, index, replayedSegmentIndex int) {
 	if remaining := entries[index:]; index%PrefetchKeyCount == 0 {
 		s.prefetchEntries(len(remaining), func(distance int) indexKey {
 			return indexKey{remaining[distance].rangeID, remaining[distance].getFingerprint()}
@@ -259,7 +259,7 @@ func (s *Store) replayEntry(entries []rangeEntry, index, replayedSlot int) {
 	}
 	// Replay applies a purge at once. In memory it took many steps, between which collection could move a tombstone.
 	next := &entries[index]
-	if isMove := location(next.location).getSlot() != replayedSlot; !isMove || !s.isPurgedTombstone(next) {
+	if isMove := location(next.location).getSegmentIndex() != replayedSegmentIndex; !isMove || !s.isPurgedTombstone(next) {
 		s.putEntry(next.rangeID, next.entry)
 	}
 }
@@ -287,9 +287,9 @@ type rangeEntry struct {
 
 // replayedBatch is a sequence of updates that replay applies as a whole.
 type replayedBatch struct {
-	slot    int // Of the segment that has the updates.
-	headers []updateHeader
-	entries []rangeEntry
+	segmentIndex int // Of the segment that has the updates.
+	headers      []updateHeader
+	entries      []rangeEntry
 }
 
 func (b *replayedBatch) iterateUpdates() iter.Seq2[*updateHeader, []rangeEntry] {
@@ -302,7 +302,7 @@ func (b *replayedBatch) iterateUpdates() iter.Seq2[*updateHeader, []rangeEntry] 
 }
 
 // readBatch replaces batch by the updates up to the next one that is not continued.
-func (s *Store) readBatch(reader *recordReader, slot int, batch *replayedBatch) error {
+func (s *Store) readBatch(reader *recordReader, segmentIndex int, batch *replayedBatch) error {
 	batch.headers, batch.entries = batch.headers[:0], batch.entries[:0]
 	for len(batch.headers) == 0 || batch.headers[len(batch.headers)-1].isContinued {
 		next, err := reader.readRecord()
@@ -315,7 +315,7 @@ func (s *Store) readBatch(reader *recordReader, slot int, batch *replayedBatch) 
 		}
 		batch.headers = append(batch.headers, header)
 		for range header.writeCount {
-			replayed, err := s.readEntry(reader, slot)
+			replayed, err := s.readEntry(reader, segmentIndex)
 			if err != nil {
 				return err
 			}
@@ -326,7 +326,7 @@ func (s *Store) readBatch(reader *recordReader, slot int, batch *replayedBatch) 
 }
 
 // readEntry reads a write or a move.
-func (s *Store) readEntry(reader *recordReader, slot int) (result rangeEntry, _ error) {
+func (s *Store) readEntry(reader *recordReader, segmentIndex int) (result rangeEntry, _ error) {
 	offset := reader.offset
 	next, err := reader.readRecord()
 	if err != nil {
@@ -336,7 +336,7 @@ func (s *Store) readEntry(reader *recordReader, slot int) (result rangeEntry, _ 
 	if result.rangeID = next.getRangeID(); next.isMove() {
 		result.entry, err = decodeEntry(next.getBody())
 	} else if err = next.decodeWrite(&write); err == nil {
-		result.entry = newEntry(s.getFingerprint(write.Key), &write, newLocation(slot, offset, len(next), write.Exists))
+		result.entry = newEntry(s.getFingerprint(write.Key), &write, newLocation(segmentIndex, offset, len(next), write.Exists))
 	}
 	return result, err
 }
@@ -349,7 +349,7 @@ func (g *segment) isDiscarded(endAddress logAddress) bool {
 // truncateLog durably removes everything after endAddress, and the segments whose deletion a crash has undone.
 func (s *Store) truncateLog(endAddress logAddress) error {
 	for _, opened := range slices.Concat(s.segments, s.coldSegments) {
-		if opened.isDiscarded(endAddress) || s.slots[opened.slot].Load() != opened {
+		if opened.isDiscarded(endAddress) || s.segmentTable[opened.segmentIndex].Load() != opened {
 			if err := s.deleteSegment(opened); err != nil {
 				return err
 			}

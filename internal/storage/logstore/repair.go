@@ -115,7 +115,7 @@ func (s *Store) findMatchingRecords(id RecordID) (locations []location, holders 
 			continue
 		}
 		source := location(next.location)
-		holder := s.slots[source.getSlot()].Load()
+		holder := s.segmentTable[source.getSegmentIndex()].Load()
 		// If the entry is still current, its segment was not deleted before the slot was loaded.
 		if current := index.findEntry(next.getFingerprint()); holder != nil && current != nil && current.getLocation() == source {
 			locations, holders = append(locations, source), append(holders, holder)
@@ -157,7 +157,7 @@ func (s *Store) iterateRangeEntries(rangeID topology.RangeID) iter.Seq[rangeEntr
 func findNextEntry(entries iter.Seq[rangeEntry], holder *segment, offset int64) (first rangeEntry, isFound bool) {
 	for next := range entries {
 		source := location(next.location)
-		if source.getSlot() == holder.slot && source.getOffset() >= offset && (!isFound || source.getOffset() < location(first.location).getOffset()) {
+		if source.getSegmentIndex() == holder.segmentIndex && source.getOffset() >= offset && (!isFound || source.getOffset() < location(first.location).getOffset()) {
 			first, isFound = next, true
 		}
 	}
@@ -238,7 +238,7 @@ func (s *Store) startScrub(holder *segment, offset int64) {
 	if r := &s.repairs; !s.isClosing() && r.isScrubbing.CompareAndSwap(false, true) {
 		s.workers.Go(func() {
 			defer r.isScrubbing.Store(false)
-			s.scrubNeighbors(holder, offset)
+			s.scrubAdjacentRecords(holder, offset)
 		})
 	}
 }
@@ -311,7 +311,7 @@ func (s *Store) findIndexOfRecord(expected *rangeEntry, holder *segment) *rangeI
 		return nil
 	}
 	for next := range index.getPage(expected.hash).iterateEntries() {
-		if next == expected.entry && s.slots[holder.slot].Load() == holder {
+		if next == expected.entry && s.segmentTable[holder.segmentIndex].Load() == holder {
 			return index
 		}
 	}

@@ -37,7 +37,7 @@ func newHarnessDamagedAt(t *testing.T, recordOffset int64) (damaged, intact *har
 	}
 	damaged.Restart() // It empties the cache.
 	for _, source := range sources {
-		_, err := damaged.store.slots[source.getSlot()].Load().file.WriteAt([]byte("damage"), source.getOffset()+recordOffset)
+		_, err := damaged.store.segmentTable[source.getSegmentIndex()].Load().file.WriteAt([]byte("damage"), source.getOffset()+recordOffset)
 		require.NoError(t, err)
 	}
 	damaged.store.options.FetchRecords = intact.store.ReadRecords

@@ -45,7 +45,7 @@ func searchRetainedStore(ctx context.Context, directory string, id RecordID) (fo
 	files, _ := os.ReadDir(directory) // An operator may have deleted it.
 	for _, isScan := range []bool{false, true} {
 		for _, file := range slices.Backward(files) {
-			if parsed, isSegment := parseSegmentName(file.Name()); found != nil || !isSegment || !isScan && parsed.slot != source.getSlot() {
+			if parsed, isSegment := parseSegmentName(file.Name()); found != nil || !isSegment || !isScan && parsed.segmentIndex != source.getSegmentIndex() {
 				continue
 			}
 			visitFileRecords(ctx, filepath.Join(directory, file.Name()), source.getOffset(), func(next record) bool {

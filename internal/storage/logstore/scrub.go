@@ -18,13 +18,13 @@ const (
 	maxConcurrentRepairCount = 16
 )
 
-// scrubNeighbors concurrently repairs the live records near offset. A damaged block has many, and a command that
+// scrubAdjacentRecords concurrently repairs the live records near offset. A damaged block has many, and a command that
 // reads them would otherwise wait for one fetch after another. A record that is not repaired is left to its next read.
-func (s *Store) scrubNeighbors(holder *segment, offset int64) {
+func (s *Store) scrubAdjacentRecords(holder *segment, offset int64) {
 	var neighbors []rangeEntry
 	y := s.newYielder()
 	for next := range s.iterateAllEntries() {
-		if source := location(next.location); source.getSlot() == holder.slot && max(source.getOffset()-offset, offset-source.getOffset()) <= scrubDistanceBytes {
+		if source := location(next.location); source.getSegmentIndex() == holder.segmentIndex && max(source.getOffset()-offset, offset-source.getOffset()) <= scrubDistanceBytes {
 			neighbors = append(neighbors, next)
 		}
 	}

@@ -33,30 +33,30 @@ func (a logAddress) String() string {
 // segment is a file of records: a part of the log, or a cold segment, which garbage collection fills and replay does
 // not read. Numbers ascend in the order of creation. A slot is reused once its segment is deleted.
 type segment struct {
-	isCold    bool
-	number    uint64
-	slot      int
-	file      disk.File
-	size      int64           // Guarded by Store.writeMutex.
-	sample    segmentSample   // As in the last manifest. Guarded by collector.mutex.
-	writeback writebackWindow // Guarded by Store.syncMutex, or by collector.mutex if isCold.
+	isCold       bool
+	number       uint64
+	segmentIndex int
+	file         disk.File
+	size         int64           // Guarded by Store.writeMutex.
+	sample       segmentSample   // As in the last manifest. Guarded by collector.mutex.
+	writeback    writebackWindow // Guarded by Store.syncMutex, or by collector.mutex if isCold.
 	// referenceCount counts the store and its cursors. Get takes no reference, and retries if the file is closed.
 	referenceCount atomic.Int32
 }
 
 func (g *segment) getName() string {
 	if g.isCold {
-		return fmt.Sprintf(segmentNameFormat, g.number, g.slot, coldExtension)
+		return fmt.Sprintf(segmentNameFormat, g.number, g.segmentIndex, coldExtension)
 	}
-	return fmt.Sprintf(segmentNameFormat, g.number, g.slot, logExtension)
+	return fmt.Sprintf(segmentNameFormat, g.number, g.segmentIndex, logExtension)
 }
 
 func parseSegmentName(name string) (parsed *segment, isSegment bool) {
 	parsed = &segment{}
 	var extension string
-	_, err := fmt.Sscanf(name, segmentNameFormat, &parsed.number, &parsed.slot, &extension)
+	_, err := fmt.Sscanf(name, segmentNameFormat, &parsed.number, &parsed.segmentIndex, &extension)
 	parsed.isCold = extension == coldExtension
-	return parsed, err == nil && parsed.getName() == name && parsed.slot >= 0 && parsed.slot < slotCount
+	return parsed, err == nil && parsed.getName() == name && parsed.segmentIndex >= 0 && parsed.segmentIndex < maxSegmentCount
 }
 
 func (g *segment) getAddress(offset int64) logAddress {
@@ -107,7 +107,7 @@ func (s *Store) openSegment(opened *segment, flags int) (err error) {
 	opened.referenceCount.Store(1)
 	list := s.getSegmentList(opened)
 	*list, s.lastSegmentNumber = append(*list, opened), opened.number
-	s.slots[opened.slot].Store(opened)
+	s.segmentTable[opened.segmentIndex].Store(opened)
 	opened.size, err = opened.file.GetSize()
 	s.segmentBytes += opened.size
 	return err
@@ -118,7 +118,7 @@ func (s *Store) deleteSegment(deleted *segment) error {
 	s.writeMutex.Lock()
 	list := s.getSegmentList(deleted)
 	*list = slices.DeleteFunc(*list, func(other *segment) bool { return other == deleted })
-	s.slots[deleted.slot].CompareAndSwap(deleted, nil)
+	s.segmentTable[deleted.segmentIndex].CompareAndSwap(deleted, nil)
 	s.segmentBytes -= deleted.size
 	s.writeMutex.Unlock()
 	// The later of the two frees the file, and a Get that is reading it would perform the close.
@@ -156,9 +156,9 @@ func (s *Store) getRemainingBytes(active *segment) int64 {
 
 func (s *Store) createSegment(isCold bool) (*segment, error) {
 	created := &segment{isCold: isCold, number: s.lastSegmentNumber + 1}
-	for s.slots[created.slot].Load() != nil {
-		if created.slot++; created.slot == slotCount {
-			return nil, fmt.Errorf("the store has reached the maximum of %d segments", slotCount)
+	for s.segmentTable[created.segmentIndex].Load() != nil {
+		if created.segmentIndex++; created.segmentIndex == maxSegmentCount {
+			return nil, fmt.Errorf("the store has reached the maximum of %d segments", maxSegmentCount)
 		}
 	}
 	if err := s.openSegment(created, os.O_CREATE|os.O_TRUNC); err != nil {

@@ -87,15 +87,15 @@ func GetHeapLimit(memoryLimit int64) int64 { return memoryLimit * 11 / 16 }
 // Store is a storage.Store on disk. The caller ensures that one process at a time opens its directory.
 // The lock order is purgeMutex, collector.mutex, syncMutex, writeMutex, batchMutex.
 type Store struct {
-	options    Options
-	fileSystem disk.FileSystem
-	directory  string
-	hashKey    [2]uint64
-	cache      *recordCache
-	ranges     [topology.SlotCount]atomic.Pointer[rangeIndex]
-	rangeLimit atomic.Uint32 // Above every range that has been written.
-	slots      [slotCount]atomic.Pointer[segment]
-	failure    atomic.Pointer[error]
+	options      Options
+	fileSystem   disk.FileSystem
+	directory    string
+	hashKey      [2]uint64
+	cache        *recordCache
+	ranges       [topology.SlotCount]atomic.Pointer[rangeIndex]
+	rangeLimit   atomic.Uint32 // Above every range that has been written.
+	segmentTable [maxSegmentCount]atomic.Pointer[segment]
+	failure      atomic.Pointer[error]
 	// diskPrefetchCount is the number of further calls of PrefetchKeys that start disk reads.
 	diskPrefetchCount atomic.Int32
 	// backlogBytes of the log have not been handed to the disk.
@@ -112,7 +112,7 @@ type Store struct {
 	segments          []*segment // The log, ascending. The last one is active.
 	coldSegments      []*segment
 	lastSegmentNumber uint64
-	slotLiveBytes     [slotCount]int64
+	segmentLiveBytes  [maxSegmentCount]int64
 	// liveBytes counts the records that the index refers to, and segmentBytes the files.
 	liveBytes, segmentBytes   int64
 	entryCount, metadataBytes int64

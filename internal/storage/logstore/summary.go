@@ -19,7 +19,7 @@ const (
 )
 
 func (g *segment) getSummaryName() string {
-	return fmt.Sprintf(segmentNameFormat, g.number, g.slot, summaryExtension)
+	return fmt.Sprintf(segmentNameFormat, g.number, g.segmentIndex, summaryExtension)
 }
 
 // summaryRecord covers the log from start to end. The first one of a file starts at the end of the previous segment.
@@ -83,7 +83,7 @@ func (s *Store) replaySummary(damaged *segment, validEnd logAddress, reader *rec
 	for next := range s.iterateSummary(damaged) {
 		if next.start <= validEnd && validEnd < next.end && next.end.getNumber() == damaged.number {
 			s.lastDamagedNumber, reader.offset, reader.unread = damaged.number, int64(next.end-damaged.getAddress(0)), nil
-			return true, s.applyHint(next.encoded, &replayedBatch{slot: damaged.slot})
+			return true, s.applyHint(next.encoded, &replayedBatch{segmentIndex: damaged.segmentIndex})
 		}
 	}
 	return false, nil

@@ -22,7 +22,7 @@ func TestSalvagedStoreSurvivesDamagedTombstone(t *testing.T) {
 		}
 		damaged.writeRedundancy()
 		source := damaged.store.getRange(0).findEntry(damaged.store.getFingerprint(getKey(0))).getLocation()
-		_, err := damaged.store.slots[source.getSlot()].Load().file.WriteAt([]byte("damage"), source.getOffset())
+		_, err := damaged.store.segmentTable[source.getSegmentIndex()].Load().file.WriteAt([]byte("damage"), source.getOffset())
 		require.NoError(t, err)
 		damaged.store.options.FetchRecords = intact.store.ReadRecords
 		var readErrors []error
@@ -65,7 +65,7 @@ func newHarnessWithDamagedTombstone(t *testing.T) (damaged, purged *harness) {
 
 func (h *harness) damageRecord(keyIndex int) {
 	source := h.store.getRange(0).findEntry(h.store.getFingerprint(getKey(keyIndex))).getLocation()
-	_, err := h.store.slots[source.getSlot()].Load().file.WriteAt([]byte("damage"), source.getOffset())
+	_, err := h.store.segmentTable[source.getSegmentIndex()].Load().file.WriteAt([]byte("damage"), source.getOffset())
 	require.NoError(h.t, err)
 }
 

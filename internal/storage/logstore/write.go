@@ -156,7 +156,7 @@ func (s *Store) appendBatch(updates []storage.Update) ([]storage.Update, error) 
 func (s *Store) applyBatch(updates []storage.Update, writes []batchWrite, records []byte, offset int64) {
 	s.batchMutex.Lock()
 	defer s.batchMutex.Unlock()
-	slot, writeIndex, firstOffset := s.getActiveSegment().slot, 0, offset
+	segmentIndex, writeIndex, firstOffset := s.getActiveSegment().segmentIndex, 0, offset
 	for updateIndex := range updates {
 		update := &updates[updateIndex]
 		header := newUpdateHeader(update)
@@ -171,7 +171,7 @@ func (s *Store) applyBatch(updates []storage.Update, writes []batchWrite, record
 			}
 			if write := &update.Writes[index]; !writes[writeIndex].isSuperseded {
 				size := getWriteSize(write)
-				next := newEntry(writes[writeIndex].key, write, newLocation(slot, offset, size, write.Exists))
+				next := newEntry(writes[writeIndex].key, write, newLocation(segmentIndex, offset, size, write.Exists))
 				s.putRecord(update.Range, next, records[offset-firstOffset:][:size])
 				offset += int64(size)
 			}
@@ -220,7 +220,7 @@ func (s *Store) identifyRecord(source location) cachedRecord {
 	if source == 0 {
 		return cachedRecord{}
 	}
-	return cachedRecord{s.slots[source.getSlot()].Load().getAddress(source.getOffset()), source.getSize()}
+	return cachedRecord{s.segmentTable[source.getSegmentIndex()].Load().getAddress(source.getOffset()), source.getSize()}
 }
 
 // accountRecord updates the counters after added, of that version, has replaced removed. Either may be zero.
@@ -230,7 +230,7 @@ func (s *Store) accountRecord(index *rangeIndex, removed, added location, versio
 		if changed == 0 {
 			return
 		}
-		s.slotLiveBytes[changed.getSlot()] += sign * int64(changed.getSize())
+		s.segmentLiveBytes[changed.getSegmentIndex()] += sign * int64(changed.getSize())
 		s.liveBytes += sign * int64(changed.getSize())
 		s.entryCount += sign
 		if changed.isTombstone() {

@@ -3,12 +3,12 @@ package sim
 // unitMutations remove guards whose states no seed reaches, by the name of the test in their package that must fail.
 var unitMutations = map[string][]mutation{
 	"TestEachLogBatchReportsItsOwnGrantAges": {
-		{"r3-ages-of-earlier-batch", "engine/replica/lease_release.go", "p.grantAgesBatch != e.logWriter.logBatchNumber || ", ""},
+		{"r3-ages-of-earlier-batch", "engine/replica/lease_release.go", "p.grantAgesBatch != e.logWriter.batchNumber || ", ""},
 	},
 	"TestLeaseExpiry": {
 		{"r2-no-pause-margin", "core/lease/holder.go", " - g.pauseMargin", ""},
 	},
-	"TestEvaluateDeadline": {
+	"TestEvaluateExpiration": {
 		{"r10-absent-by-latest", "core/lease/expiry.go", "record.ExpiresAt <= startedAt.earliest", "record.ExpiresAt <= startedAt.horizon"},
 		{"r10-present-by-start-time", "core/lease/expiry.go", "time.Duration(readClock().Latest).Milliseconds()", "startedAt.horizon"},
 		{"r10-unbounded-clock-ignores-intents", "core/lease/expiry.go", "v.Intents[index].SealedUntil", "0*v.Intents[index].SealedUntil"},
@@ -104,10 +104,10 @@ var unitMutations = map[string][]mutation{
 		{"r8-feed-ignores-preceding-term", "engine/replica/feed_follower.go", "Term: precedingTerm,", "Term: last.Term,"},
 	},
 	"TestRaftMessageNeedsASubscriptionOfTheSameEpoch": {
-		{"r8-divergent-voter-takes-part", "engine/replica/recovery_conflict.go", "if len(r.ancestry) == 0 {", "if true {"},
+		{"r8-divergent-voter-takes-part", "engine/replica/recovery_conflict.go", "if len(r.epochs.ancestry) == 0 {", "if true {"},
 	},
 	"TestHolderIgnoresTheCoverOfADivergentEpoch": {
-		{"r8-cover-without-ballot", "engine/replica/lease_cover.go", ", Ballot: r.ancestry.GetBallot()", ""},
+		{"r8-cover-without-ballot", "engine/replica/lease_cover.go", ", Ballot: r.epochs.ancestry.GetBallot()", ""},
 	},
 	"TestEntryAtTheRaftBaseNeedsNoPromise": {
 		{"r9-raft-base-needs-promises", "engine/replica/replica.go", "return r.voter.log.Base", "return storage.Position{}"},
@@ -118,6 +118,6 @@ var unitMutations = map[string][]mutation{
 		{"r4-unreleased-entry-stored", "core/lease/visibility.go", "min(c.ReleasedIndex, ", "min("},
 	},
 	"TestFeedStartsOnlyAfterHolderKnowsTheEpoch": {
-		{"r8-feed-before-epoch-is-known", "engine/replica/lease_voter_stream.go", "lineage.GetEpoch(holder.report.Term) == r.Epoch", "lineage.GetEpoch(holder.report.Term) <= r.Epoch"},
+		{"r8-feed-before-epoch-is-known", "engine/replica/lease_voter_stream.go", "lineage.GetEpoch(holder.report.Term) == r.state.Epoch", "lineage.GetEpoch(holder.report.Term) <= r.state.Epoch"},
 	},
 }

@@ -7,21 +7,21 @@ import (
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
-// These functions compute the fields of rangelog.DeadlineEffects from the final states.
+// These functions compute the fields of rangelog.ExpirationEffects from the final states.
 
-func (e *evaluation) listExpiredDeadlines() (deadlines []int64) {
+func (e *evaluation) listPassedExpirations() (expirations []int64) {
 	if !slices.ContainsFunc(e.states, func(state keyState) bool { return state.expiredAt != 0 }) {
 		return nil
 	}
 	for _, state := range e.states {
 		if state.isChanged {
-			deadlines = append(deadlines, state.expiredAt)
+			expirations = append(expirations, state.expiredAt)
 		}
 	}
-	return deadlines
+	return expirations
 }
 
-func (e *evaluation) findRenewedDeadline(records []storage.Record) (earliest int64) {
+func (e *evaluation) findRenewedExpiration(records []storage.Record) (earliest int64) {
 	for keyIndex := range e.states {
 		previous := records[keyIndex].ExpiresAt
 		if previous != 0 && !e.hasExpired(previous) {
@@ -31,11 +31,11 @@ func (e *evaluation) findRenewedDeadline(records []storage.Record) (earliest int
 	return earliest
 }
 
-func (e *evaluation) hasRelativeDeadline(r *Request, records []storage.Record) bool {
+func (e *evaluation) hasRelativeExpiration(r *Request, records []storage.Record) bool {
 	for index := range r.operations {
 		if o := &r.operations[index]; o.expiry.kind == expiryRelative {
 			keyIndex := o.keyIndexes[0]
-			if deadline := e.states[keyIndex].ExpiresAt; deadline != 0 && (r.IsBlind || deadline != records[keyIndex].ExpiresAt) {
+			if expiresAt := e.states[keyIndex].ExpiresAt; expiresAt != 0 && (r.IsBlind || expiresAt != records[keyIndex].ExpiresAt) {
 				return true
 			}
 		}
@@ -43,7 +43,7 @@ func (e *evaluation) hasRelativeDeadline(r *Request, records []storage.Record) b
 	return false
 }
 
-// HasRelativeExpiry reports whether the request may give a key, other than an id-key of ONCE, a relative deadline.
+// HasRelativeExpiry reports whether the request may give a key, other than an id-key of ONCE, a relative expiration time.
 func (r *Request) HasRelativeExpiry() bool {
 	for index := range r.operations {
 		if r.operations[index].expiry.kind == expiryRelative {

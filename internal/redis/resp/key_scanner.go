@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	keyspaceTimeout = protocol.AnswerTimeout * 3 / 4
+	keyScanTimeout = protocol.AnswerTimeout * 3 / 4
 	// maxScanCount caps the COUNT hint, so that a reply of the largest keys stays below command.MaxReplySize.
 	maxScanCount = 2000
 	// maxPatternSize bounds the cost of matching, which is the product of the pattern and key sizes.
@@ -22,9 +22,9 @@ const (
 
 const errInvalidCursor command.Error = "ERR invalid cursor"
 
-// queryKeyspace blocks the connection, so it first sends the replies that are ready. It follows the connection's writes.
-func (c *connection) queryKeyspace(query func(context.Context, Keyspace) error) error {
-	if c.server.options.Keyspace == nil {
+// queryKeyScanner blocks the connection, so it first sends the replies that are ready. It follows the connection's writes.
+func (c *connection) queryKeyScanner(query func(context.Context, KeyScanner) error) error {
+	if c.server.options.KeyScanner == nil {
 		return command.Error("ERR this node does not enumerate keys")
 	}
 	if c.pipeline.getUnreachedClockBound() != 0 {
@@ -32,13 +32,13 @@ func (c *connection) queryKeyspace(query func(context.Context, Keyspace) error) 
 	}
 	c.sendOutput()
 	hasNoRequest := func() bool { return len(c.pipeline.order.usages) == 0 }
-	if c.pipeline.isBulkMode && c.pipeline.waitUntil(hasNoRequest) { // Its writes can outlast keyspaceTimeout.
+	if c.pipeline.isBulkMode && c.pipeline.waitUntil(hasNoRequest) { // Its writes can outlast keyScanTimeout.
 		c.receivedAt = time.Time{}
 	}
-	ctx, cancel := context.WithDeadline(context.Background(), c.getReceiveTime().Add(keyspaceTimeout))
+	ctx, cancel := context.WithDeadline(context.Background(), c.getReceiveTime().Add(keyScanTimeout))
 	defer cancel()
 	hasWaited := c.pipeline.waitUntil(hasNoRequest)
-	if err := query(ctx, c.server.options.Keyspace); err != nil {
+	if err := query(ctx, c.server.options.KeyScanner); err != nil {
 		return fmt.Errorf("TRYAGAIN cannot enumerate keys: %w", err)
 	}
 	if hasWaited {
@@ -53,8 +53,8 @@ func (c *connection) handleDatabaseSize([][]byte) error {
 	if c.clientKind == ClusterClient {
 		selected = scopes.served
 	}
-	return c.queryKeyspace(func(ctx context.Context, keyspace Keyspace) error {
-		count, err := keyspace.CountKeys(ctx, selected.intervals)
+	return c.queryKeyScanner(func(ctx context.Context, keyScanner KeyScanner) error {
+		count, err := keyScanner.CountKeys(ctx, selected.intervals)
 		if err == nil {
 			c.output = command.AppendInteger(c.output, count)
 		}
@@ -125,8 +125,8 @@ func (c *connection) appendScanPage(cursor uint64, limit int, isMatched func(key
 	if err != nil {
 		return err
 	}
-	return c.queryKeyspace(func(ctx context.Context, keyspace Keyspace) error {
-		scanner := pageScanner{keyspace: keyspace, cluster: c.server.backend.GetCluster(), limit: limit}
+	return c.queryKeyScanner(func(ctx context.Context, keyScanner KeyScanner) error {
+		scanner := pageScanner{keyScanner: keyScanner, cluster: c.server.backend.GetCluster(), limit: limit}
 		if c.user != nil && !c.user.HasAllKeys() {
 			scanner.isReadable = func(key []byte) bool { return c.user.IsAllowed(key, false) }
 			if !c.user.GetRole().HasKeys() {

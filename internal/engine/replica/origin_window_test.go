@@ -15,8 +15,8 @@ func TestOverfullWindowAdmitsOnlyHigherPriorities(t *testing.T) {
 		window := writeWindow{limit: policy.MinWindow}
 		window.addUsage(usedPriority, 2*window.limit)
 		for rank, priority := range command.PriorityOrder {
-			hasRoom := window.hasRoom(&operation{request: &command.Request{Priority: priority}})
-			require.Equal(t, rank < usedRank, hasRoom, "priority %d in a window that priority %d fills", priority, usedPriority)
+			hasCapacity := window.hasCapacity(&operation{request: &command.Request{Priority: priority}})
+			require.Equal(t, rank < usedRank, hasCapacity, "priority %d in a window that priority %d fills", priority, usedPriority)
 		}
 	}
 }
