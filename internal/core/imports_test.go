@@ -24,6 +24,9 @@ var allowedImports = map[string][]string{
 	"core/consensus": {"core/field", "core/lineage", "core/rangelog"},
 	"engine/message": {"core/consensus", "core/field", "core/lease", "core/lineage", "core/rangelog", "core/recovery"},
 	"engine/policy":  nil,
+
+	"engine/logwriter":    {"core/rangelog"},
+	"engine/settingssync": {"cluster/settings", "core/field", "core/rangelog", "engine/message"},
 }
 
 // effectPackages would let a layer act or decide other than through its parameters and results.

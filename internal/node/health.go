@@ -13,6 +13,7 @@ import (
 	"github.com/leasekv/leasekv/internal/admin/status"
 	"github.com/leasekv/leasekv/internal/dev/diskfault"
 	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/engine/settingssync"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/slotmap"
 )
@@ -58,7 +59,7 @@ func (s *server) addHealthToStatus(result *status.Node) {
 	result.IsReady = result.IsReady && !result.IsRemoved
 	h, now := &s.health, time.Now()
 	h.servingError.Store(new(result.CheckServing()))
-	result.IsUnconfirmed, result.IsDraining = s.getConfirmation() != replica.Confirmed, result.IsDraining || s.slotMap.isStopping.Load()
+	result.IsUnconfirmed, result.IsDraining = s.getConfirmation() != settingssync.Confirmed, result.IsDraining || s.slotMap.isStopping.Load()
 	result.IsReady = result.IsReady && !result.IsUnconfirmed
 
 	h.mutex.Lock()

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/admin"
-	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/engine/settingssync"
 	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
@@ -14,27 +14,27 @@ const confirmationPollInterval = 10 * time.Millisecond
 
 // confirmationErrors has the error reply for each state.
 var confirmationErrors = [...]error{
-	replica.Unconfirmed:         command.Error("CLUSTERDOWN a majority of the voters is unreachable"),
-	replica.ConfirmationPending: command.Error("LOADING this node has not confirmed its users with the voters"),
-	replica.Confirmed:           nil,
+	settingssync.Unconfirmed:         command.Error("CLUSTERDOWN a majority of the voters is unreachable"),
+	settingssync.ConfirmationPending: command.Error("LOADING this node has not confirmed its users with the voters"),
+	settingssync.Confirmed:           nil,
 }
 
 // getConfirmation keeps a node from serving a user whose removal it has missed.
-func (s *server) getConfirmation() replica.Confirmation { return s.getEngines().GetConfirmation() }
+func (s *server) getConfirmation() settingssync.Confirmation { return s.getEngines().GetConfirmation() }
 
-// awaitConfirmation returns replica.ConfirmationPending only after the deadline.
-func (s *server) awaitConfirmation(deadline time.Time) replica.Confirmation {
-	if state := s.getConfirmation(); state != replica.ConfirmationPending {
+// awaitConfirmation returns settingssync.ConfirmationPending only after the deadline.
+func (s *server) awaitConfirmation(deadline time.Time) settingssync.Confirmation {
+	if state := s.getConfirmation(); state != settingssync.ConfirmationPending {
 		return state
 	} else if !s.IsReady() {
-		return replica.Unconfirmed
+		return settingssync.Unconfirmed
 	}
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
-	for s.getConfirmation() == replica.ConfirmationPending && ctx.Err() == nil {
+	for s.getConfirmation() == settingssync.ConfirmationPending && ctx.Err() == nil {
 		select {
 		case s.confirmationPoller <- struct{}{}:
-			if s.getConfirmation() == replica.ConfirmationPending {
+			if s.getConfirmation() == settingssync.ConfirmationPending {
 				time.Sleep(confirmationPollInterval)
 			}
 			<-s.confirmationPoller
@@ -54,7 +54,7 @@ func (s *server) checkUsersConfirmed(deadline time.Time) error {
 
 // checkAdminUsersConfirmed is admin.Guard.CheckUsersConfirmed.
 func (s *server) checkAdminUsersConfirmed(deadline time.Time) error {
-	if state := s.awaitConfirmation(deadline); state != replica.Unconfirmed {
+	if state := s.awaitConfirmation(deadline); state != settingssync.Unconfirmed {
 		return confirmationErrors[state]
 	}
 	return admin.ErrNoMajority

@@ -181,7 +181,7 @@ func (load *loadSummary) isUplinkFull(followerCount int) bool {
 }
 
 func (e *Engine) hasDiskQueue() bool {
-	return e.stateWriter.unstoredBytes > e.options.MemoryBytes/64 || e.getLogWriteDelay() > e.timing.GetSilenceTimeout()
+	return e.stateWriter.unstoredBytes > e.options.MemoryBytes/64 || e.logWriter.GetDelay(e.clock.now) > e.timing.GetSilenceTimeout()
 }
 
 // findQueue returns the resource for which work queues at this node, or the empty string.
@@ -228,7 +228,7 @@ func (e *Engine) updateCongestion() {
 		Congestion: e.congestionMonitor.status, TransitCongestion: e.getTransitCongestion(), HasDelayedReads: e.options.HasDelayedReads,
 		Utilization: max(load.holders.getMeanUtilization(), load.voters.getMeanUtilization()), AppendedCost: e.congestionMonitor.appendedCost,
 		RangeShare:  float64(e.leadership.rangeCount) / float64(max(e.self.subscribedRangeCount, e.leadership.rangeCount, 1)),
-		CommitDelay: e.leases.maxRoundTrip + 2*e.logWriter.lastWriteDuration,
+		CommitDelay: e.leases.maxRoundTrip + 2*e.logWriter.GetLastWriteDuration(),
 		LeaderCount: load.voters.count, QueueingLeaderCount: load.queueingLeaderCount, Delay: e.grants.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),
 	})
 	e.congestionMonitor.originWindow = e.leadership.admission.GetWindow(load.demands)

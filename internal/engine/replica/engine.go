@@ -23,6 +23,7 @@ import (
 	"github.com/leasekv/leasekv/internal/core/recovery"
 	"github.com/leasekv/leasekv/internal/engine/callqueue"
 	"github.com/leasekv/leasekv/internal/engine/clockquorum"
+	"github.com/leasekv/leasekv/internal/engine/logwriter"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/engine/policy"
 	"github.com/leasekv/leasekv/internal/network/transport"
@@ -169,11 +170,12 @@ type Engine struct {
 	tickBudget              tickBudget
 
 	leases             holderState
+	confirmation       confirmationState
 	grants             grantorState
 	leadership         leaderState
 	elections          electionQueue
 	origin             originState
-	logWriter          logWriter
+	logWriter          logwriter.Writer
 	stateWriter        stateWriter
 	maintenance        maintenanceState
 	healthMonitor      healthState

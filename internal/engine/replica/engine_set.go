@@ -38,7 +38,7 @@ func NewEngineSet(options Options, shardCount int, connectShard func(*Options)) 
 		if engines[index], err = newEngine(divided, stored); err != nil {
 			return nil, err
 		}
-		engines[index].leases.confirmation.isPending.Store(true)
+		engines[index].confirmation.tracker.MarkPending()
 	}
 	return engines, nil
 }

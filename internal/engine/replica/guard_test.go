@@ -94,7 +94,7 @@ func TestEachLogBatchReportsItsOwnGrantAges(t *testing.T) {
 	expectedAges := []time.Duration{time.Second, 0}
 	for _, age := range expectedAges {
 		e.getPeer(holder.id).voterStream.state.AnswerRequest(holder.engine.clock.now, true, e.clock.now.Add(-age))
-		e.logWriter.batchNumber++
+		e.logWriter.FinishBatch(e.clock.now)
 		v.broadcastDurableAck(v.log.GetLast())
 	}
 

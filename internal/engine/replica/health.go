@@ -77,7 +77,7 @@ func (e *Engine) updateHealth() {
 	switch {
 	case e.healthMonitor.drainStartedAt != 0:
 		e.healthMonitor.level = leaving
-	case isImpaired && max(e.getLogWriteDelay(), e.logWriter.lastWriteDuration) > e.getSyncTimeout():
+	case isImpaired && max(e.logWriter.GetDelay(e.clock.now), e.logWriter.GetLastWriteDuration()) > e.getSyncTimeout():
 		e.healthMonitor.level = stalled
 	case e.healthMonitor.isolatedSince != 0:
 		e.healthMonitor.level = isolated
@@ -96,9 +96,9 @@ func (e *Engine) updateHealth() {
 
 // findImpairment returns the reason why this node should not lead, or the empty string.
 func (e *Engine) findImpairment() string {
-	delay, timeout := e.getLogWriteDelay(), e.getSyncTimeout()
+	delay, timeout := e.logWriter.GetDelay(e.clock.now), e.getSyncTimeout()
 	switch {
-	case delay > timeout*3/2 || min(delay, e.logWriter.lastWriteDuration) > timeout:
+	case delay > timeout*3/2 || min(delay, e.logWriter.GetLastWriteDuration()) > timeout:
 		return "the disk is slow to sync the log"
 	case e.stateWriter.unstoredBytes > e.options.MemoryBytes/12:
 		return "the disk is slow to store writes"
@@ -125,10 +125,8 @@ func (e *Engine) getSyncTimeout() time.Duration {
 
 // recordStall notes that this process has not run for stall, which is no evidence against its disk.
 func (e *Engine) recordStall(stall time.Duration) {
-	e.healthMonitor.lastStallAt, e.logWriter.lastWriteDuration = e.clock.now, max(e.logWriter.lastWriteDuration-stall, 0)
-	if e.logWriter.writeStartedAt != 0 {
-		e.logWriter.writeStartedAt = min(e.logWriter.writeStartedAt.Add(stall), e.clock.now)
-	}
+	e.healthMonitor.lastStallAt = e.clock.now
+	e.logWriter.RecordStall(e.clock.now, stall)
 }
 
 func (e *Engine) hasBacklog() bool {
@@ -143,13 +141,6 @@ func (e *Engine) mayHaveInputBacklog() bool {
 // isCatchingUp reports whether this node may lack entries that its followers need, without knowing it yet.
 func (e *Engine) isCatchingUp() bool {
 	return e.clock.now.Sub(max(e.startedAt, e.healthMonitor.lastBehindAt, e.healthMonitor.lastImpairedAt)) < e.timing.Period*3/2
-}
-
-func (e *Engine) getLogWriteDelay() time.Duration {
-	if e.logWriter.writeStartedAt == 0 {
-		return 0
-	}
-	return e.clock.now.Sub(e.logWriter.writeStartedAt)
 }
 
 // Drain prepares a planned stop: the node hands over its leaderships and stops asking for grants, while it keeps

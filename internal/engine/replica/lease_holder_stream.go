@@ -9,6 +9,7 @@ import (
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/engine/policy"
+	"github.com/leasekv/leasekv/internal/engine/settingssync"
 	"github.com/leasekv/leasekv/internal/network/transport"
 )
 
@@ -16,14 +17,8 @@ import (
 type holderStream struct {
 	state           lease.Stream
 	ranks           rankEncoding
-	settings        settingsExchange
-	confirmedAt     clock.Instant // The latest echo at which the voter had no newer settings.
-	verifiedAt      clock.Instant // The latest such echo with verified settings.
-	unverifiedSince clock.Instant // Zero if the last reply had verified settings.
-	// These fields describe the reply that is being read.
-	replyEchoAt                           clock.Instant
-	confirmationAge                       time.Duration
-	hasConfirmationAge, isReplyUnverified bool
+	settings        settingssync.Exchange
+	settingsReplies settingssync.Replies
 
 	flushDueAt    flushTime
 	needsRenewal  bool
@@ -54,7 +49,6 @@ type holderState struct {
 	subscribedVoterCount, timelyVoterCount int
 	stalledVoterCount                      int // Of the timely ones, without this node.
 	acknowledger                           acknowledger
-	confirmation                           confirmationState
 	scratch                                []byte
 }
 
@@ -97,8 +91,8 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 	}
 	payload := request.AppendTo(e.getLeaseBuffer(p))
 	if s.needsRenewal {
-		if payload = s.settings.appendTimestamp(payload, e.settings); s.voterSentAt != 0 {
-			payload = e.appendAttestations(s.settings.appendChunk(payload, e.settings))
+		if payload = s.settings.AppendTimestamp(payload, e.settings); s.voterSentAt != 0 {
+			payload = e.appendAttestations(s.settings.AppendChunk(payload, e.settings))
 		}
 		payload = e.buildLoadReport(p).AppendTo(e.buildHolderReport(p).AppendTo(payload))
 		payload = message.Pauses{Level: uint8(e.slowNode.pauses.Level), Total: e.slowNode.pauses.Total}.AppendTo(payload)
@@ -142,7 +136,7 @@ func (e *Engine) receiveLeaseReply(p *peer, reply message.LeaseReply, d *message
 	if s == nil {
 		return
 	}
-	s.replyEchoAt = reply.EchoAt
+	s.settingsReplies.Current.EchoAt = reply.EchoAt
 	header := lease.Reply{Token: reply.Token, Sequence: reply.Sequence, EchoAt: reply.EchoAt, GrantAt: reply.GrantAt}
 	switch e.holder.ReceiveReply(&s.state, &p.replyTimes, header, e.clock.now, lease.ReplySteps{
 		DetectPause:  func() { e.detectPause(p, reply) },
@@ -154,7 +148,7 @@ func (e *Engine) receiveLeaseReply(p *peer, reply message.LeaseReply, d *message
 		e.reopenHolderStream(p)
 	case lease.ReplyAccepted:
 		s.voterSentAt = reply.SentAt
-		e.recordConfirmation(s, reply.EchoAt)
+		e.confirmation.tracker.AcceptReply(&s.settingsReplies, &s.settings, e.settings, e.clock.now)
 		if reply.EchoAt > p.EchoAt || p.EchoAt == 0 {
 			e.recordEcho(p, reply.EchoAt)
 		}
@@ -206,15 +200,16 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 			e.getReplica(d.Range).recordIntent(p, announced)
 		}
 	case message.SettingsTimestampKind:
-		p.holderStream.settings.peerTimestamp = d.ReadSettingsTimestamp()
+		p.holderStream.settings.ReceiveTimestamp(d)
 	case message.SettingsChunkKind:
 		e.receiveSettingsChunk(&p.holderStream.settings, d)
 	case message.ConfirmationAgeKind:
-		p.holderStream.confirmationAge, p.holderStream.hasConfirmationAge = d.ReadConfirmationAge(), true
+		reply := &p.holderStream.settingsReplies.Current
+		reply.ConfirmationAge, reply.HasConfirmationAge = d.ReadConfirmationAge(), true
 	case message.SettingsAttestationKind:
-		e.receiveAttestation(p, &p.holderStream.settings, p.holderStream.replyEchoAt, d)
+		e.receiveAttestation(p, &p.holderStream.settings, p.holderStream.settingsReplies.Current.EchoAt, d)
 	case message.UnverifiedSettingsKind:
-		p.holderStream.isReplyUnverified = true
+		p.holderStream.settingsReplies.Current.IsUnverified = true
 	case message.PromiseTimeKind:
 		p.holderStream.promiseTime = d.ReadPromiseTime()
 	case message.ReleaseKind:

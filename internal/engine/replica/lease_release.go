@@ -16,8 +16,8 @@ func (v *voter) broadcastDurableAck(position storage.Position) {
 	for _, id := range v.appliedVoters {
 		p := e.getPeer(id)
 		outbox := e.getOutbox(p, transport.RaftChannel)
-		if p.grantAgesBatch != e.logWriter.batchNumber || len(*outbox) == 0 {
-			p.grantAgesBatch = e.logWriter.batchNumber
+		if p.grantAgesBatch != e.logWriter.GetFinishedBatchCount() || len(*outbox) == 0 {
+			p.grantAgesBatch = e.logWriter.GetFinishedBatchCount()
 			*outbox = message.GrantAges(e.grants.grantor.ListGrantAges(&e.clock.reading, 2*e.timing.GetRenewalInterval())).AppendTo(*outbox)
 		}
 		*outbox = message.Durable(position).AppendTo(*outbox, v.replica.id)

@@ -12,6 +12,7 @@ import (
 	"github.com/leasekv/leasekv/internal/core/recovery"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/engine/policy"
+	"github.com/leasekv/leasekv/internal/engine/settingssync"
 	"github.com/leasekv/leasekv/internal/network/transport"
 )
 
@@ -19,8 +20,7 @@ import (
 type voterStream struct {
 	state             lease.GrantStream
 	ranks             rankEncoding
-	settings          settingsExchange
-	settingsOffer     settingsOffer
+	settings          settingssync.Exchange
 	peer              *peer
 	flushDueAt        flushTime
 	needsReport       bool
@@ -193,7 +193,7 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 				e.receiveHolderReport(s, report)
 			}
 		case message.SettingsTimestampKind:
-			s.settings.peerTimestamp = d.ReadSettingsTimestamp()
+			s.settings.ReceiveTimestamp(d)
 		case message.SettingsChunkKind:
 			e.receiveSettingsChunk(&s.settings, d)
 		case message.SettingsAttestationKind:
@@ -283,8 +283,8 @@ func (e *Engine) sendLeaseReply(p *peer) {
 		header.Process = e.processID
 	}
 	payload := e.appendVerification(header.AppendTo(e.getLeaseBuffer(p)))
-	if payload = s.settings.appendTimestamp(payload, e.settings); s.needsReport {
-		payload = e.appendAttestations(e.appendConfirmationAge(s.settings.appendChunk(payload, e.settings), s))
+	if payload = s.settings.AppendTimestamp(payload, e.settings); s.needsReport {
+		payload = e.appendAttestations(e.appendConfirmationAge(s.settings.AppendChunk(payload, e.settings), s))
 		payload = message.VoterReport{
 			RankIncrease: s.ranks.encodeRank(e.cluster), Health: uint8(e.healthMonitor.level), BatchingLevel: e.congestionMonitor.batchingLevel, FollowerCount: uint64(e.grants.feedLoad + 0.5),
 			Window: uint64(e.congestionMonitor.originWindow), UtilizationPercent: e.getUtilizationPercent(),

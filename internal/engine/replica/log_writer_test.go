@@ -44,8 +44,10 @@ func TestBlockedLogBoundsQueuedUpdates(t *testing.T) {
 		}
 		c.runFor(2 * time.Second)
 		require.Equal(t, "+OK\r\n", *lastReply, "blocked %v", role)
-		queuedBytes := 0
-		for _, update := range blocked.engine.logWriter.updates {
+		writerCopy, queuedBytes := blocked.engine.logWriter, 0
+		writerCopy.FinishBatch(blocked.engine.clock.now)
+		queued, _ := writerCopy.StartBatch(blocked.engine.clock.now)
+		for _, update := range queued.Updates {
 			for _, logged := range update.Entries {
 				queuedBytes += len(logged.Data)
 			}

@@ -14,7 +14,7 @@ func (op *operation) applyClusterVersion() bool {
 	switch r, e := op.replica, op.replica.engine; {
 	case !op.request.NeedsVersion9 || e.cluster.HasClusterVersion(topology.ClusterVersion9):
 		return true
-	case e.leases.confirmation.confirmedAt != 0:
+	case e.confirmation.tracker.GetConfirmedAt() != 0:
 		op.finish([]byte(command.ReplyNeedsVersion9), message.Refused)
 	case r.hasLiveMajority() || r.mayRegainMajority():
 		r.holdWrite(op)

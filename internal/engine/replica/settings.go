@@ -4,21 +4,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/cluster/settings"
 	"github.com/leasekv/leasekv/internal/core/lease"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/engine/policy"
+	"github.com/leasekv/leasekv/internal/engine/settingssync"
 	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/redis/glob"
 )
-
-// settingsOffer is a voter's last offer of its settings to one holder.
-type settingsOffer struct {
-	timestamp message.SettingsTimestamp
-	sentAt    clock.Instant
-}
 
 // SetSettings adopts cluster-wide settings if they are newer. They then spread along the lease streams.
 func (e *Engine) SetSettings(received *settings.Settings) {
@@ -67,13 +61,15 @@ func NewVisibilityPolicy(table config.Visibility) VisibilityPolicy {
 	return result
 }
 
-// offerSettings sends the settings to a holder that has others, and repeats that once a second. For large settings this is
-// faster than the lease stream.
 func (e *Engine) offerSettings(s *voterStream) {
-	timestamp := message.SettingsTimestamp(e.settings.Timestamp)
-	if s.settings.peerTimestamp != timestamp && (s.settingsOffer.timestamp != timestamp || s.settingsOffer.sentAt == 0 || e.clock.now.Sub(s.settingsOffer.sentAt) > time.Second) {
-		s.settingsOffer.timestamp, s.settingsOffer.sentAt = timestamp, e.clock.now
+	if s.settings.StartOffer(e.settings, e.clock.now) {
 		e.sendSettings(s.peer)
+	}
+}
+
+func (e *Engine) receiveSettingsChunk(x *settingssync.Exchange, d *message.Decoder) {
+	if encoded, isComplete := x.ReceiveChunk(d); isComplete {
+		e.adoptEncodedSettings(encoded, d)
 	}
 }
 

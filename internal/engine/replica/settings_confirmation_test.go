@@ -11,11 +11,14 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/cluster/settings"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/settingssync"
 	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/storage/memory"
 )
 
-func (n *testNode) getConfirmation() Confirmation { return EngineSet{n.engine}.GetConfirmation() }
+func (n *testNode) getConfirmation() settingssync.Confirmation {
+	return EngineSet{n.engine}.GetConfirmation()
+}
 
 func buildUserSettings(timestamp uint64, userCount int) *settings.Settings {
 	result := &settings.Settings{Timestamp: timestamp}
@@ -36,7 +39,7 @@ func TestSettingsSpreadWithoutSnapshotChannelAndInterruptNoService(t *testing.T)
 		for range 200 {
 			c.runStep()
 			for _, n := range c.nodes {
-				require.Equal(t, Confirmed, n.getConfirmation())
+				require.Equal(t, settingssync.Confirmed, n.getConfirmation())
 			}
 		}
 		for _, n := range c.nodes {
@@ -56,15 +59,15 @@ func TestAbsentNodeIsConfirmedOnlyWithCurrentSettings(t *testing.T) {
 			if absent.isStopped = false; isRestarted {
 				require.NoError(t, absent.startEngine())
 			}
-			c.runUntil("the end of the wait", func() bool { return absent.getConfirmation() != ConfirmationPending })
-			require.Equal(t, Confirmed, absent.getConfirmation())
+			c.runUntil("the end of the wait", func() bool { return absent.getConfirmation() != settingssync.ConfirmationPending })
+			require.Equal(t, settingssync.Confirmed, absent.getConfirmation())
 			require.Equal(t, expected.Users, absent.engine.settings.Users)
 		}
 	}
 }
 
-// newClusterWithNeighbors has two ranges, and two nodes in its last site.
-func newClusterWithNeighbors(t *testing.T, voterSiteCount, siteCount int) *testCluster {
+// newClusterWithSameSitePeers has two ranges, and two nodes in its last site.
+func newClusterWithSameSitePeers(t *testing.T, voterSiteCount, siteCount int) *testCluster {
 	c := bootstrapTestCluster(t, voterSiteCount, siteCount-voterSiteCount+1, stepDuration)
 	nodes := slices.Clone(c.configuration.Nodes)
 	nodes[siteCount].Site = nodes[siteCount-1].Site
@@ -80,7 +83,7 @@ func newClusterWithNeighbors(t *testing.T, voterSiteCount, siteCount int) *testC
 }
 
 func TestPartitionedMajorityOfOneRangeIsNotConfirmed(t *testing.T) {
-	c := newClusterWithNeighbors(t, 1, 1)
+	c := newClusterWithSameSitePeers(t, 1, 1)
 	for channel := range transport.ChannelCount {
 		c.setLinks(linkDropping, channel, c.nodes, c.nodes)
 	}
@@ -88,19 +91,19 @@ func TestPartitionedMajorityOfOneRangeIsNotConfirmed(t *testing.T) {
 	c.nodes[recordIndex].engine.SetSettings(buildUserSettings(10, 1))
 	c.runFor(settings.SpreadTimeout)
 	require.Empty(t, c.nodes[1-recordIndex].engine.settings.Users)
-	require.Equal(t, Unconfirmed, c.nodes[1-recordIndex].getConfirmation())
-	require.Equal(t, Confirmed, c.nodes[recordIndex].getConfirmation())
+	require.Equal(t, settingssync.Unconfirmed, c.nodes[1-recordIndex].getConfirmation())
+	require.Equal(t, settingssync.Confirmed, c.nodes[recordIndex].getConfirmation())
 }
 
-func TestNeighborsRelayButDoNotRenewConfirmation(t *testing.T) {
-	c := newClusterWithNeighbors(t, testVoterCount, testVoterCount+1)
-	voters, neighbors := c.nodes[:testVoterCount], c.nodes[testVoterCount:]
-	for _, isolated := range [][]*testNode{neighbors[:1], neighbors[1:], neighbors} {
-		c.setLinks(linkOpen, transport.LeaseChannel, voters, neighbors)
+func TestSameSitePeersRelayButDoNotRenewConfirmation(t *testing.T) {
+	c := newClusterWithSameSitePeers(t, testVoterCount, testVoterCount+1)
+	voters, sameSitePeers := c.nodes[:testVoterCount], c.nodes[testVoterCount:]
+	for _, isolated := range [][]*testNode{sameSitePeers[:1], sameSitePeers[1:], sameSitePeers} {
+		c.setLinks(linkOpen, transport.LeaseChannel, voters, sameSitePeers)
 		c.setLinks(linkDropping, transport.LeaseChannel, voters, isolated)
 		c.runFor(4 * time.Second)
-		for _, n := range neighbors {
-			require.Equal(t, map[int]Confirmation{1: Confirmed, 2: Unconfirmed}[len(isolated)], n.getConfirmation())
+		for _, n := range sameSitePeers {
+			require.Equal(t, map[int]settingssync.Confirmation{1: settingssync.Confirmed, 2: settingssync.Unconfirmed}[len(isolated)], n.getConfirmation())
 		}
 	}
 }
@@ -111,11 +114,11 @@ func TestNodeThatReachesOneVoterStaysConfirmed(t *testing.T) {
 	c.setLinks(linkDropping, transport.LeaseChannel, c.nodes[1:testVoterCount], listNodes(holder))
 	for range 200 {
 		c.runStep()
-		require.Equal(t, Confirmed, holder.getConfirmation())
+		require.Equal(t, settingssync.Confirmed, holder.getConfirmation())
 	}
 	c.setLinks(linkDropping, transport.LeaseChannel, c.nodes[1:testVoterCount], c.nodes[:1])
 	c.runFor(settings.ConfirmationLifetime)
-	require.Equal(t, Unconfirmed, holder.getConfirmation())
+	require.Equal(t, settingssync.Unconfirmed, holder.getConfirmation())
 }
 
 // restartWithSettings takes nil for a node that has lost its settings.
@@ -153,21 +156,21 @@ func TestEmptiedVoterConfirmsNoOutdatedSettings(t *testing.T) {
 			c.partitionAt(1)
 			emptied.engine.SetSettings(current)
 			c.runFor(settings.SpreadTimeout)
-			require.Equal(t, Unconfirmed, stale.getConfirmation())
+			require.Equal(t, settingssync.Unconfirmed, stale.getConfirmation())
 
 			c.partitionAt(2)
 			restart(emptied)
 			for range 10 * time.Second / stepDuration {
 				c.runStep()
-				require.NotContains(t, []Confirmation{stale.getConfirmation(), emptied.getConfirmation()}, Confirmed)
+				require.NotContains(t, []settingssync.Confirmation{stale.getConfirmation(), emptied.getConfirmation()}, settingssync.Confirmed)
 			}
 			require.Equal(t, outdated, emptied.engine.settings)
-			require.Equal(t, Unconfirmed, max(stale.getConfirmation(), emptied.getConfirmation()), "commands must not wait any longer")
+			require.Equal(t, settingssync.Unconfirmed, max(stale.getConfirmation(), emptied.getConfirmation()), "commands must not wait any longer")
 
 			clear(c.links)
 			c.runFor(2 * time.Second)
 			for _, n := range c.nodes {
-				require.Equal(t, Confirmed, n.getConfirmation())
+				require.Equal(t, settingssync.Confirmed, n.getConfirmation())
 				require.Equal(t, current, n.engine.settings)
 			}
 		})
@@ -187,16 +190,16 @@ func TestRestartedVotersConfirmEachOther(t *testing.T) {
 				return !slices.ContainsFunc(restarted, func(n *testNode) bool { return !n.getReplica().isVoting() })
 			})
 			c.runFor(200 * time.Millisecond)
-			require.Equal(t, Confirmed, restarted[0].getConfirmation())
+			require.Equal(t, settingssync.Confirmed, restarted[0].getConfirmation())
 		}
 	}
 }
 
 func TestMajorityOfOneRangeSufficesWithoutUsers(t *testing.T) {
 	for stoppedIndex := range 2 {
-		c := newClusterWithNeighbors(t, 1, 1)
+		c := newClusterWithSameSitePeers(t, 1, 1)
 		c.nodes[stoppedIndex].isStopped, c.nodes[1-stoppedIndex].engine.options.HasNoUsers = true, true
 		c.runFor(10 * time.Second)
-		require.Equal(t, Confirmed, c.nodes[1-stoppedIndex].getConfirmation(), "stoppedIndex %d", stoppedIndex)
+		require.Equal(t, settingssync.Confirmed, c.nodes[1-stoppedIndex].getConfirmation(), "stoppedIndex %d", stoppedIndex)
 	}
 }

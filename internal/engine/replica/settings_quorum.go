@@ -10,6 +10,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/engine/settingssync"
 	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
@@ -18,11 +19,11 @@ import (
 // reached a member of every such quorum. Most nodes have no stream to either, and get the age of a confirmation from a peer.
 
 // maxRelayWait is how long a node of a voter site asks only its site's holders of the record for a confirmation.
-const maxRelayWait = confirmationRenewalAge / 4
+const maxRelayWait = settingssync.RenewalAge / 4
 
 // quorumState is the node-level state of those quorums.
 type quorumState struct {
-	// isSeeking is set while the confirmation is older than confirmationRenewalAge. Only then are the nodes counted.
+	// isSeeking is set while the confirmation is older than settingssync.RenewalAge. Only then are the nodes counted.
 	isSeeking bool
 	// missingSince is zero unless that is so although the voters of a range confirm the settings.
 	missingSince clock.Instant
@@ -53,10 +54,10 @@ func (e *Engine) getRecordVoters() []topology.NodeID {
 
 // findQuorumConfirmation takes the result of findRangeConfirmation, and limits it to what a cluster-wide quorum has confirmed.
 func (e *Engine) findQuorumConfirmation(rangeConfirmedAt clock.Instant, isRangeReachable bool) (confirmedAt clock.Instant, isPending bool) {
-	q, recordVoters := &e.leases.confirmation.quorum, e.getRecordVoters()
+	q, recordVoters := &e.confirmation.quorum, e.getRecordVoters()
 	confirmedAt, isPending = e.findMajorityConfirmation(recordVoters)
-	q.isSeeking = e.needsConfirmationRenewal(max(confirmedAt, e.leases.confirmation.relayedAt))
-	if !q.isSeeking || e.needsConfirmationRenewal(rangeConfirmedAt) {
+	q.isSeeking = settingssync.NeedsRenewal(max(confirmedAt, e.confirmation.tracker.GetRelayedAt()), e.clock.now)
+	if !q.isSeeking || settingssync.NeedsRenewal(rangeConfirmedAt, e.clock.now) {
 		q.missingSince = 0
 		return confirmedAt, isPending || isRangeReachable
 	}
@@ -69,7 +70,7 @@ func (e *Engine) findQuorumConfirmation(rangeConfirmedAt clock.Instant, isRangeR
 // watchQuorumPeers opens streams at a voter site, whose nodes together have streams to nearly all others. The site's ring of streams
 // normally suffices, so a node that has just started gives that time.
 func (e *Engine) watchQuorumPeers(missingFor time.Duration) {
-	if site := e.cluster.FindSite(e.site); site == nil || !site.IsVoter || e.leases.confirmation.confirmedAt == 0 && missingFor <= confirmationRenewalAge {
+	if site := e.cluster.FindSite(e.site); site == nil || !site.IsVoter || e.confirmation.tracker.GetConfirmedAt() == 0 && missingFor <= settingssync.RenewalAge {
 		return
 	}
 	watched := e.cluster.GetHolders(e.site, e.locateRecord())
@@ -84,7 +85,7 @@ func (e *Engine) watchQuorumPeers(missingFor time.Duration) {
 func (e *Engine) findNodeMajorityConfirmation() clock.Instant {
 	instants := make([]clock.Instant, len(e.cluster.Nodes))
 	for index, node := range e.cluster.Nodes {
-		if instants[index] = e.leases.confirmation.quorum.attestations[node.ID].latestAt; node.ID == e.self.id && e.canAttestSettings() {
+		if instants[index] = e.confirmation.quorum.attestations[node.ID].latestAt; node.ID == e.self.id && e.canAttestSettings() {
 			instants[index] = e.clock.now
 		}
 	}
@@ -94,19 +95,19 @@ func (e *Engine) findNodeMajorityConfirmation() clock.Instant {
 
 // canAttestSettings reports whether this node has every change that it has stored, as far as it can tell.
 func (e *Engine) canAttestSettings() bool {
-	return e.leases.confirmation.verification.isComplete || e.hasVerifiedSettingsFile() && !e.options.IsLogRolledBack && !e.options.IsLogCopied
+	return e.confirmation.verification.isComplete || e.hasVerifiedSettingsFile() && !e.options.IsLogRolledBack && !e.options.IsLogCopied
 }
 
 // appendAttestations follows the timestamp of the settings in a renewal or in its reply.
 func (e *Engine) appendAttestations(payload []byte) []byte {
-	if !e.leases.confirmation.quorum.isSeeking {
+	if !e.confirmation.quorum.isSeeking {
 		return payload
 	}
 	if e.canAttestSettings() {
 		payload = message.SettingsAttestation{Node: e.self.id}.AppendTo(payload)
 	}
 	for _, p := range e.peerList {
-		if directAt := e.leases.confirmation.quorum.attestations[p.id].directAt; directAt != 0 && e.clock.now.Sub(directAt) < settings.ConfirmationLifetime {
+		if directAt := e.confirmation.quorum.attestations[p.id].directAt; directAt != 0 && e.clock.now.Sub(directAt) < settings.ConfirmationLifetime {
 			payload = message.SettingsAttestation{Node: p.id, Age: e.clock.now.Sub(directAt)}.AppendTo(payload)
 		}
 	}
@@ -114,19 +115,19 @@ func (e *Engine) appendAttestations(payload []byte) []byte {
 }
 
 // receiveAttestation takes a time of this node that precedes the sending of the record, or zero.
-func (e *Engine) receiveAttestation(from *peer, x *settingsExchange, sentAfter clock.Instant, d *message.Decoder) {
+func (e *Engine) receiveAttestation(from *peer, x *settingssync.Exchange, sentAfter clock.Instant, d *message.Decoder) {
 	received := d.ReadSettingsAttestation()
-	if !d.IsValid() || sentAfter == 0 || uint64(x.peerTimestamp) != e.settings.Timestamp || e.cluster.GetNode(received.Node) == nil {
+	if !d.IsValid() || sentAfter == 0 || !x.IsPeerEqual(e.settings) || e.cluster.GetNode(received.Node) == nil {
 		return
 	}
-	if e.leases.confirmation.quorum.attestations == nil {
-		e.leases.confirmation.quorum.attestations = map[topology.NodeID]attestation{}
+	if e.confirmation.quorum.attestations == nil {
+		e.confirmation.quorum.attestations = map[topology.NodeID]attestation{}
 	}
-	known, attestedAt := e.leases.confirmation.quorum.attestations[received.Node], sentAfter.Add(-received.Age)
+	known, attestedAt := e.confirmation.quorum.attestations[received.Node], sentAfter.Add(-received.Age)
 	if known.latestAt = max(known.latestAt, attestedAt); received.Node == from.id {
 		known.directAt = max(known.directAt, attestedAt)
 	}
-	e.leases.confirmation.quorum.attestations[received.Node] = known
+	e.confirmation.quorum.attestations[received.Node] = known
 }
 
 // convertRunningTime returns the elapsed time of an earlier getRunningTime, or zero if the machine has been suspended since.

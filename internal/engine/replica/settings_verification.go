@@ -17,7 +17,7 @@ type settingsVerification struct {
 }
 
 func (e *Engine) appendVerification(payload []byte) []byte {
-	if e.leases.confirmation.verification.isComplete {
+	if e.confirmation.verification.isComplete {
 		return payload
 	}
 	return message.UnverifiedSettingsKind.AppendTo(payload, 0)
@@ -28,17 +28,17 @@ func (e *Engine) hasVerifiedSettingsFile() bool {
 }
 
 func (e *Engine) verifySettings() {
-	if e.leases.confirmation.verification.isComplete {
+	if e.confirmation.verification.isComplete {
 		return
 	}
-	if !e.leases.confirmation.verification.isLogChecked {
-		e.leases.confirmation.verification.isLogChecked, e.leases.confirmation.verification.hasStartedIntact = true, slices.ContainsFunc(e.replicaList, func(r *replica) bool {
+	if !e.confirmation.verification.isLogChecked {
+		e.confirmation.verification.isLogChecked, e.confirmation.verification.hasStartedIntact = true, slices.ContainsFunc(e.replicaList, func(r *replica) bool {
 			return r.voter != nil && r.voter.recovery != nil && r.voter.recovery.GetLogState() == recovery.Intact
 		})
 	}
-	e.leases.confirmation.verification.isComplete = e.leases.confirmation.verification.hasStartedIntact && e.hasVerifiedSettingsFile() ||
-		e.leases.confirmation.confirmedAt > e.startedAt || slices.ContainsFunc(e.replicaList, (*replica).hasSettingsOfVoters)
-	if e.leases.confirmation.verification.isComplete && e.options.ReportSettingsVerified != nil {
+	e.confirmation.verification.isComplete = e.confirmation.verification.hasStartedIntact && e.hasVerifiedSettingsFile() ||
+		e.confirmation.tracker.GetConfirmedAt() > e.startedAt || slices.ContainsFunc(e.replicaList, (*replica).hasSettingsOfVoters)
+	if e.confirmation.verification.isComplete && e.options.ReportSettingsVerified != nil {
 		e.options.ReportSettingsVerified()
 	}
 }
@@ -49,8 +49,10 @@ func (r *replica) hasSettingsOfVoters() bool {
 		return false
 	}
 	e, voters := r.engine, r.getVoters()
-	hasAnswered := func(p *peer) bool { return p != nil && p.holderStream != nil && p.holderStream.confirmedAt != 0 }
-	if e.leases.confirmation.verification.hasStartedIntact { // Either the cluster has no settings yet, or this node has lost only those.
+	hasAnswered := func(p *peer) bool {
+		return p != nil && p.holderStream != nil && p.holderStream.settingsReplies.GetConfirmedAt() != 0
+	}
+	if e.confirmation.verification.hasStartedIntact { // Either the cluster has no settings yet, or this node has lost only those.
 		answerCount := e.countVoters(voters, hasAnswered)
 		return answerCount == len(voters) || answerCount >= rangelog.GetMajority(len(voters)) && e.settings.Timestamp == 0
 	}

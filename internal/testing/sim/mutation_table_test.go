@@ -17,8 +17,8 @@ var mutations = []mutation{
 
 	{"users-confirmed-by-any-range", "engine/replica/settings_quorum.go", "min(rangeConfirmedAt, e.findNodeMajorityConfirmation())", "rangeConfirmedAt"},
 	{"users-confirmed-by-half-of-the-nodes", "engine/replica/settings_quorum.go", "rangelog.GetMajority(len(instants))", "rangelog.GetMajority(len(instants)-1)"},
-	{"users-need-the-record-voters", "engine/replica/settings_quorum.go", "if !e.leases.confirmation.quorum.isSeeking {", "if true {"},
-	{"users-attested-by-an-empty-disk", "engine/replica/settings_quorum.go", "return e.leases.confirmation.verification.isComplete ||", "return true ||"},
+	{"users-need-the-record-voters", "engine/replica/settings_quorum.go", "if !e.confirmation.quorum.isSeeking {", "if true {"},
+	{"users-attested-by-an-empty-disk", "engine/replica/settings_quorum.go", "return e.confirmation.verification.isComplete ||", "return true ||"},
 
 	{"stream-gap-ignored", "changestream/server/follower.go", "followed.GetPosition() == record.GetPrevious()", "followed.Index < record.Index"},
 	{"stream-cut-without-proof", "changestream/server/follower.go", "isLeased; isIdle {", "isLeased; true {"},

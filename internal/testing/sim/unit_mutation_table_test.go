@@ -3,7 +3,7 @@ package sim
 // unitMutations remove guards whose states no seed reaches, by the name of the test in their package that must fail.
 var unitMutations = map[string][]mutation{
 	"TestEachLogBatchReportsItsOwnGrantAges": {
-		{"r3-ages-of-earlier-batch", "engine/replica/lease_release.go", "p.grantAgesBatch != e.logWriter.batchNumber || ", ""},
+		{"r3-ages-of-earlier-batch", "engine/replica/lease_release.go", "p.grantAgesBatch != e.logWriter.GetFinishedBatchCount() || ", ""},
 	},
 	"TestLeaseExpiry": {
 		{"r2-no-pause-margin", "core/lease/holder.go", " - g.pauseMargin", ""},

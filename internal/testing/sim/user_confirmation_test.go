@@ -6,7 +6,7 @@ import (
 
 	clustersettings "github.com/leasekv/leasekv/internal/cluster/settings"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/engine/settingssync"
 	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
@@ -35,7 +35,7 @@ func (s *simulation) changeUsers(id topology.NodeID) {
 func (s *simulation) requireConfirmations(isExpected bool, ids nodeIDs) {
 	for end := s.now + 3*clustersettings.ConfirmationLifetime; s.now < end; s.runFor(50 * time.Millisecond) {
 		for _, id := range ids {
-			if isConfirmed := s.getNode(id).process.engine.GetConfirmation() == replica.Confirmed; isConfirmed && !isExpected {
+			if isConfirmed := s.getNode(id).process.engine.GetConfirmation() == settingssync.Confirmed; isConfirmed && !isExpected {
 				s.failf("outdated-users", "node %d serves without the latest change of the users", id)
 			} else if !isConfirmed && isExpected {
 				s.failf("unavailable", "node %d has not confirmed its users", id)
