@@ -16,6 +16,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/dev/wan"
 	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/engine/runner"
 )
 
 // GetStatus implements admin.Node.
@@ -42,7 +43,7 @@ func (s *server) buildStatus(getProtocol func(*replica.Engine) status.Protocol) 
 		result.ClientPortCertificateExpirySeconds = s.credentials.GetClientPortExpirySeconds()
 		result.AuthorityDigest = s.credentials.GetAuthorityDigest()
 	}
-	result.Settings, result.AdminCounts = s.describeSettings(), s.auditor.GetCounts()
+	result.Settings, result.AdminCounts = s.settings.describeSettings(), s.auditor.GetCounts()
 	// These calls follow notifyShards, so every engine uses the configuration and the settings that result reports.
 	var shards []status.Protocol
 	s.callShards(func(engine *replica.Engine) { shards = append(shards, getProtocol(engine)) })
@@ -57,7 +58,7 @@ func (s *server) buildStatus(getProtocol func(*replica.Engine) status.Protocol) 
 	for rangeID := range topology.RangeID(cluster.RangeCount) {
 		result.StoredKeyCount += s.store.CountKeys(rangeID)
 	}
-	result.CPUSeconds = getCPUTime().Seconds()
+	result.CPUSeconds = runner.GetCPUTime().Seconds()
 	result.ResidentBytes = uint64(getResidentSize())
 	return result
 }
@@ -97,7 +98,7 @@ func (s *server) Bootstrap(request admin.BootstrapRequest) error {
 	if err := s.joinCluster(request.ClusterID, max(request.ShardCount, 1)); err != nil {
 		return err
 	}
-	s.adoptSettings(&settings.Settings{Timestamp: 1, ClusterVersion: request.ClusterVersion})
+	s.settings.adoptSettings(&settings.Settings{Timestamp: 1, ClusterVersion: request.ClusterVersion})
 	ctx, cancel := context.WithTimeoutCause(context.Background(), time.Minute, errors.New("timeout while writing the initial ranges"))
 	defer cancel()
 	return s.awaitShards(ctx, (*replica.Engine).Bootstrap)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/node/keyscan"
 )
 
 // getMaxUntrustedConnections keeps the unauthenticated connections of a port from using up the file descriptors. The
@@ -25,14 +26,14 @@ func (s *server) serveAdmin() (func() error, error) {
 	}
 	s.auditor.Logger = s.logger
 	guard := admin.Guard{
-		ForwardedPaths: []string{countPath, scanPath, recordsPath},
+		ForwardedPaths: []string{keyscan.CountPath, keyscan.ScanPath, recordsPath},
 		Auditor:        &s.auditor,
 		IsMember:       func(nodeName string) bool { return s.GetCluster().FindNode(nodeName) != nil },
 		IsLoopback:     listener.Addr().(*net.TCPAddr).IP.IsLoopback(),
 		DataPaths:      changeStreamPaths,
 	}
 	if s.credentials != nil {
-		guard.Users, guard.CheckUsersConfirmed = s.credentials.GetUsers(), s.checkAdminUsersConfirmed
+		guard.Users, guard.CheckUsersConfirmed = s.credentials.GetUsers(), s.settings.checkAdminUsersConfirmed
 		guard.CheckRevocation = s.credentials.CheckRevocation
 		listener = tls.NewListener(listener, s.credentials.GetAdminListenerConfig())
 	}

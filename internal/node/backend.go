@@ -5,9 +5,9 @@ import (
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/core/rangelog"
-	"github.com/leasekv/leasekv/internal/engine/callqueue"
+	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/resp"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
@@ -32,38 +32,22 @@ func (s *server) Submit(request *command.Request, done func(reply []byte, isLoca
 		timeout := time.AfterFunc(repairedReadTimeout, func() { done(command.EncodeTryAgain("this node is repairing damaged records"), false) })
 		go func() {
 			s.repairer.AwaitRepairs(rangeID, request.Keys)
-			d.queueCommand(request, func(reply []byte, isLocal bool) {
+			d.QueueCommand(request, func(reply []byte, isLocal bool) {
 				if timeout.Stop() {
 					done(reply, isLocal)
 				}
 			})
 		}()
-	} else if delay, isBrief := d.engine.GetClockWait(request); isBrief {
-		s.delayer.delayRead(getTime(), delay, func() {
-			if reply := d.engine.RepeatLocalRead(request); reply != nil {
+	} else if delay, isBrief := d.GetEngine().GetClockWait(request); isBrief {
+		s.delayer.DelayRead(delay, func() {
+			if reply := d.GetEngine().RepeatLocalRead(request); reply != nil {
 				done(reply, true)
 			} else {
-				d.queueCommand(request, done)
+				d.QueueCommand(request, done)
 			}
 		})
 	} else {
-		d.queueCommand(request, done)
-	}
-}
-
-func (d *driver) queueCommand(request *command.Request, done func(reply []byte, isLocal bool)) {
-	queuedAt, size := getTime(), request.GetSize()+rangelog.EntryOverhead
-	if !d.hasCapacityForCommand() {
-		done(command.EncodeTryAgain("too many commands are queued at this node"), false)
-		return
-	}
-	request.ReportQueued(1)
-	if !d.postCall(callqueue.ClientPriority, size, func() {
-		d.engine.SubmitQueued(request, getTime()-queuedAt, done)
-		request.ReportQueued(-1)
-	}) {
-		request.ReportQueued(-1)
-		done(command.EncodeTryAgain("this node is stopping"), false)
+		d.QueueCommand(request, done)
 	}
 }
 
@@ -78,3 +62,17 @@ func (s *server) GetCluster() *topology.Cluster { return s.cluster.Load() }
 
 // IsReady implements resp.Backend. A node that has joined answers every command, by forwarding if it must.
 func (s *server) IsReady() bool { return s.directory.GetClusterID() != 0 }
+
+// GetSlotMap implements resp.Backend.
+func (s *server) GetSlotMap() *resp.SlotMap { return s.slotMonitor.GetSlotMap() }
+
+// CreateStoreBarrier implements keyscan.Node.
+func (s *server) CreateStoreBarrier(rangeID topology.RangeID) replica.StoreBarrier {
+	return s.getEngines().CreateStoreBarrier(rangeID)
+}
+
+// HasLease implements slotmonitor.Node.
+func (s *server) HasLease(rangeID topology.RangeID) bool {
+	_, isServed := s.getEngines().ReadLocal(rangeID, nil, nil, new([]byte))
+	return isServed && !s.isRemoved.Load()
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/engine/runner"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/storage/datadir"
 )
@@ -40,10 +41,12 @@ func TestReadThatWaitsForRepairsIsAnsweredOnceWithinAnswerTime(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				s, d := &server{directory: directory, repairer: slowRepairer{test.repairDuration}}, newDriver(&replica.Options{MemoryBytes: 1 << 30})
-				d.isStopped.Store(test.isDriverStopped)
+				s, d := &server{directory: directory, repairer: slowRepairer{test.repairDuration}}, runner.NewDriver(&replica.Options{MemoryBytes: 1 << 30})
+				if test.isDriverStopped {
+					d.AbortStart()
+				}
 				s.cluster.Store(cluster)
-				s.shards.Store(&shardSet{engines: replica.EngineSet{{}}, drivers: []*driver{d}})
+				s.shards.Store(&shardSet{engines: replica.EngineSet{{}}, drivers: []*runner.Driver{d}})
 				replies := make(chan string, 2)
 				s.Submit(request, func(reply []byte, _ bool) { replies <- string(reply) })
 				time.Sleep(4 * time.Second)

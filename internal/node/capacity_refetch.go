@@ -10,6 +10,7 @@ import (
 	"github.com/leasekv/leasekv/internal/admin"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/node/keyscan"
 	"github.com/leasekv/leasekv/internal/redis/resp"
 	"github.com/leasekv/leasekv/internal/storage/capacity"
 )
@@ -112,12 +113,12 @@ func groupRangesByVoters(cluster *topology.Cluster, isIncluded func(topology.Ran
 	return groups
 }
 
-// measureRangesAtVoter returns nil sizes unless another voter has a lease on each of the ranges, which countPath requires.
+// measureRangesAtVoter returns nil sizes unless another voter has a lease on each of the ranges, which keyscan.CountPath requires.
 func (s *server) measureRangesAtVoter(ctx context.Context, cluster *topology.Cluster, ranges resp.RangeInterval) (keyCount int64, sizes []int64) {
 	const timeout = deletionCheckInterval / 2
 	for _, id := range cluster.GetVoters(ranges.Start) {
 		if connector, voter := s.getConnector(), cluster.GetNode(id); id != s.self.ID &&
-			connector.CallNode(ctx, voter, timeout, http.MethodPost, countPath, ranges, &keyCount) == nil &&
+			connector.CallNode(ctx, voter, timeout, http.MethodPost, keyscan.CountPath, ranges, &keyCount) == nil &&
 			connector.CallNode(ctx, voter, timeout, http.MethodGet, rangeSizesPath, nil, &sizes) == nil {
 			return keyCount, sizes
 		}

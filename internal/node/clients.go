@@ -9,7 +9,8 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/replica"
-	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/node/keyscan"
+	"github.com/leasekv/leasekv/internal/node/slotmonitor"
 	"github.com/leasekv/leasekv/internal/redis/resp"
 	"github.com/leasekv/leasekv/internal/storage/logstore"
 )
@@ -18,9 +19,14 @@ import (
 // about half of it.
 const memoryPerConnection = 128 << 10
 
+// stopNoticePeriod is how long a stopping node keeps serving after it has given up its slots, so that clients follow them.
+const stopNoticePeriod = 750 * time.Millisecond
+
 func (s *server) createClientServer() (func() error, error) {
+	scanner := &keyscan.Scanner{Node: s, Self: s.self, Store: s.store, Connector: s.getConnector()}
+	s.adminRoutes = append(s.adminRoutes, scanner.ListRoutes()...)
 	options := resp.Options{
-		NodeID: s.self.ID, Version: s.options.Version, KeyScanner: newLimitedKeyspace(s.keyspace, s.getMaxUntrustedConnections()/2), RecordLocalRead: s.latencies.reads.Record,
+		NodeID: s.self.ID, Version: s.options.Version, KeyScanner: keyscan.NewLimitedScanner(scanner, s.getMaxUntrustedConnections()/2), RecordLocalRead: s.latencies.reads.Record,
 		MaxTotalMemory: int(s.capacity.limits.GetScalableMemoryBytes() / 8), MaxConnections: int(s.options.Config.MemoryLimit / memoryPerConnection),
 		GetClusterClientAddress: s.options.Config.GetClusterClientAddress, GetUsage: s.getUsage, CheckServing: s.checkServing, IsRestarted: s.hadClusterID,
 		CursorTags: s.loadCursorTags(), SaveCursorTags: s.saveCursorTags,
@@ -35,31 +41,19 @@ func (s *server) createClientServer() (func() error, error) {
 	}
 	s.clients = resp.NewServer(s, options)
 	s.readDelay.clients.Store(s.clients)
-	return s.startSlotMap(), nil
+	s.adminRoutes = append(s.adminRoutes, s.slotMonitor.NewHeartbeatRoute())
+	return s.slotMonitor.Start(slotmonitor.Options{Node: s, Self: s.self, NewClient: s.newNodeClient, NotifyClients: s.clients.UpdateSlotMap}), nil
 }
 
 func (s *server) getUsage(intervals []resp.RangeInterval) resp.Usage {
 	usage := resp.Usage{ResidentSize: int64(getResidentSize()), MemoryLimit: s.options.Config.MemoryLimit}
 	for _, interval := range intervals {
 		for rangeID := interval.Start; rangeID < interval.End; rangeID++ {
-			keyCount, _ := s.countStoredKeys(rangeID) // After an error the count may include the membership record.
+			keyCount, _ := keyscan.CountStoredKeys(s.store, s.GetCluster(), rangeID) // After an error the count may include the membership record.
 			usage.KeyCount += keyCount
 		}
 	}
 	return usage
-}
-
-// countStoredKeys returns the number of clients' keys that the store has in a range.
-func (s *server) countStoredKeys(rangeID topology.RangeID) (int64, error) {
-	keyCount := s.store.CountKeys(rangeID)
-	if rangeID != locateMembershipRecord(s.GetCluster()) {
-		return keyCount, nil
-	}
-	record, _, err := s.store.Get(rangeID, []byte(command.MembershipKey), nil)
-	if record.Exists {
-		keyCount--
-	}
-	return keyCount, err
 }
 
 func (s *server) prefetchKeys(store *logstore.Store, slots []topology.Slot, keys, values [][]byte) {
@@ -105,7 +99,10 @@ func (s *server) listenForClients(portName, address string, kind resp.ClientKind
 
 // drain answers the commands in progress, and then waits until no other node depends on this one.
 func (s *server) drain() error {
-	s.announceStop()
+	s.slotMonitor.AnnounceStop()
+	if s.clients.GetStatistics().ClientConnections > 0 {
+		time.Sleep(stopNoticePeriod)
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
 	if err := s.clients.Shutdown(ctx); err != nil {
@@ -113,7 +110,7 @@ func (s *server) drain() error {
 	}
 	isDrained := false
 	// The last grant lasts a tenth of the lease period, plus a round trip.
-	timeout := drainTimeout + s.getSettings().GetLeasePeriods(s.options.Config.LeasePeriod).Current/10
+	timeout := drainTimeout + s.settings.getSettings().GetLeasePeriods(s.options.Config.LeasePeriod).Current/10
 	for deadline := time.Now().Add(timeout); !isDrained && time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		isDrained = true
 		s.callShards(func(engine *replica.Engine) { isDrained = engine.Drain() && isDrained })

@@ -50,7 +50,7 @@ func (s *server) checkServing() error {
 	if err := s.health.servingError.Load(); err != nil && *err != nil {
 		return fmt.Errorf("CLUSTERDOWN %w", *err)
 	}
-	return confirmationErrors[s.getConfirmation()]
+	return confirmationErrors[s.settings.getConfirmation()]
 }
 
 // addHealthToStatus completes a status that has the engine's state.
@@ -59,7 +59,7 @@ func (s *server) addHealthToStatus(result *status.Node) {
 	result.IsReady = result.IsReady && !result.IsRemoved
 	h, now := &s.health, time.Now()
 	h.servingError.Store(new(result.CheckServing()))
-	result.IsUnconfirmed, result.IsDraining = s.getConfirmation() != settingssync.Confirmed, result.IsDraining || s.slotMap.isStopping.Load()
+	result.IsUnconfirmed, result.IsDraining = s.settings.getConfirmation() != settingssync.Confirmed, result.IsDraining || s.slotMonitor.IsStopping()
 	result.IsReady = result.IsReady && !result.IsUnconfirmed
 
 	h.mutex.Lock()
@@ -116,7 +116,7 @@ func (s *server) getProtocolForDiagnosis(engine *replica.Engine) status.Protocol
 		}
 	}
 	toleratedCount := (len(s.GetCluster().GetVoters(0)) - 1) / 2
-	if failedVoterCount >= max(toleratedCount, 1) || s.slotMap.heartbeat.Load().Health >= slotmap.Unleased {
+	if failedVoterCount >= max(toleratedCount, 1) || s.slotMonitor.GetHealth() >= slotmap.Unleased {
 		return engine.GetStatus()
 	}
 	return result

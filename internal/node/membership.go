@@ -19,12 +19,7 @@ import (
 // membershipPollInterval bounds how long a committed table stays unknown if the node that wrote it crashes.
 const membershipPollInterval = 5 * time.Second
 
-func locateMembershipRecord(cluster *topology.Cluster) topology.RangeID {
-	return cluster.LocateKey([]byte(command.MembershipKey))
-}
-
 func (s *server) startMembership() (func() error, error) {
-	s.startKeyspace()
 	s.adminRoutes = append(s.adminRoutes,
 		admin.NewJSONRoute("GET "+admin.ClusterPath, func(context.Context, struct{}) (*topology.Cluster, error) { return s.GetCluster(), nil }),
 		admin.NewJSONRoute("GET "+membership.Path, func(ctx context.Context, _ struct{}) (*membership.Record, error) {
@@ -65,7 +60,7 @@ func (s *server) watchMembership(ctx context.Context) {
 			}
 			adoptedVersion, isChanging = stored.Version, err == nil && record.Change != nil
 		}
-		if err := s.resumeLeasePeriodChange(ctx); err != nil && ctx.Err() == nil {
+		if err := s.settings.resumeLeasePeriodChange(ctx); err != nil && ctx.Err() == nil {
 			s.logger.Warn("cannot confirm the lease period yet", "error", err)
 		}
 		if stored.Exists && isChanging && s.isFirstReadyVoter(ctx) {
@@ -78,7 +73,7 @@ func (s *server) watchMembership(ctx context.Context) {
 
 func (s *server) readLocalMembership() (_ storage.Record, isServed bool) {
 	records := make([]storage.Record, 1)
-	if _, isServed := s.getEngines().ReadLocal(locateMembershipRecord(s.GetCluster()), [][]byte{[]byte(command.MembershipKey)}, records, new([]byte)); !isServed || records[0].Encoding != storage.PlainString {
+	if _, isServed := s.getEngines().ReadLocal(command.LocateMembershipKey(s.GetCluster()), [][]byte{[]byte(command.MembershipKey)}, records, new([]byte)); !isServed || records[0].Encoding != storage.PlainString {
 		return storage.Record{}, false
 	}
 	return records[0], true
@@ -90,7 +85,7 @@ func (s *server) adoptMembership(encoded []byte) (*membership.Record, error) {
 		s.callShards(func(engine *replica.Engine) { engine.SetCluster(record.Cluster) })
 	}
 	if err == nil && record.Settings != nil {
-		s.adoptSettings(record.Settings)
+		s.settings.adoptSettings(record.Settings)
 	}
 	return record, err
 }
@@ -181,6 +176,10 @@ func (s *server) executeOnMembership(ctx context.Context, name string, arguments
 // getConnector returns this node's access to the admin ports of the others.
 func (s *server) getConnector() admin.Connector {
 	return func(node *topology.Node) (*admin.Client, error) {
-		return admin.NewNodeClient(s.credentials, s.options.Config.DeploymentID, node), nil
+		return s.newNodeClient(node), nil
 	}
+}
+
+func (s *server) newNodeClient(node *topology.Node) *admin.Client {
+	return admin.NewNodeClient(s.credentials, s.options.Config.DeploymentID, node)
 }

@@ -18,8 +18,10 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/dev/wan"
 	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/engine/runner"
 	"github.com/leasekv/leasekv/internal/network/peersocket"
 	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/node/slotmonitor"
 	"github.com/leasekv/leasekv/internal/redis/resp"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/datadir"
@@ -64,7 +66,7 @@ type server struct {
 
 	shards    atomic.Pointer[shardSet]
 	joinMutex sync.Mutex // Guards the replacement of shards and log.
-	work      workQueues
+	work      runner.WorkQueues
 
 	credentials *security.Credentials // nil without TLS.
 	directory   *datadir.Directory
@@ -79,22 +81,19 @@ type server struct {
 	transport   *transport.Transport
 	clients     *resp.Server
 	readDelay   readDelayProbe
-	keyspace    resp.KeyScanner
 	adminRoutes []admin.Route
 	health      healthMonitor
-	settings    settingsState
-	// confirmationPoller is a semaphore, so that one of the connections in awaitConfirmation polls for all.
-	confirmationPoller chan struct{}
-	auditor            admin.Auditor
-	latencies          latencyRecorders
-	delayer            readDelayer
+	settings    *settingsManager
+	auditor     admin.Auditor
+	latencies   latencyRecorders
+	delayer     runner.ReadDelayer
 
 	resolver        *peersocket.Resolver
 	listenAddresses config.Addresses
 
 	isRemoved    atomic.Bool
 	hadClusterID bool // When this process started.
-	slotMap      slotMapState
+	slotMonitor  slotmonitor.Monitor
 }
 
 // Run serves until ctx ends, and then stops without stalling the other nodes. It returns earlier, with the
@@ -107,7 +106,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	failure, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
 	s := &server{options: options, self: *configured, logger: slog.Default(), fail: fail, processID: topology.FormatID(rand.Uint64() | 1)}
-	s.work.fail, s.confirmationPoller = s.Fail, make(chan struct{}, 1)
+	s.work.Fail = s.Fail
 	if options.Emulation != nil {
 		s.logger.Warn("fault injection is enabled: --emulate-wan delays peer traffic, and the admin port accepts network, disk and clock faults")
 		s.diskFaults = disk.NewFaultInjector(options.DataDirectory)
@@ -125,7 +124,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}()
 	for _, open := range []func() (func() error, error){
 		s.openCredentials, s.openDirectory, s.loadSettings, s.watchCredentials, s.readLimits, s.openLog, s.openStore, s.openChangeHistory, s.openClock, s.resolveAddresses, s.openTransport, s.openShards,
-		s.startChangeStream, s.startCapacityChecks, s.startSettingsRoutes,
+		s.startChangeStream, s.startCapacityChecks,
 		s.startMembership, s.startRecoveryRoutes, s.startDashboard, s.createClientServer, s.startHealthChecks, s.serveAdmin, s.serveClients,
 	} {
 		closer, err := open()
@@ -165,7 +164,7 @@ func (s *server) SaveCluster(cluster *topology.Cluster) {
 	cluster = cluster.RaiseClusterVersion(s.GetCluster().ClusterVersion)
 	s.cluster.Store(cluster)
 	s.transport.SetCluster(cluster)
-	s.work.queueSync(func() error {
+	s.work.QueueSync(func() error {
 		s.writeChangeMarker()
 		return s.directory.SaveConfiguration(cluster.Encode())
 	})

@@ -70,6 +70,6 @@ func (s *server) storeCluster(ctx context.Context, cluster *topology.Cluster) er
 	}
 	return s.awaitShards(ctx, func(engine *replica.Engine, done func()) {
 		engine.SetCluster(cluster)
-		s.work.queueSync(func() error { done(); return nil }) // The queue is serial, so this follows the write of SaveCluster.
+		s.work.QueueSync(func() error { done(); return nil }) // The queue is serial, so this follows the write of SaveCluster.
 	})
 }

@@ -7,12 +7,13 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/membership"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
 // isFirstReadyVoter selects the voter of the record's range that continues a change, so that one node polls the others.
 func (s *server) isFirstReadyVoter(ctx context.Context) bool {
 	cluster := s.GetCluster()
-	voters := cluster.GetVoters(locateMembershipRecord(cluster))
+	voters := cluster.GetVoters(command.LocateMembershipKey(cluster))
 	ownIndex := slices.Index(voters, s.self.ID)
 	if ownIndex < 0 {
 		return false

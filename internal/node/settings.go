@@ -1,118 +1,135 @@
 package node
 
 import (
-	"fmt"
+	"context"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 
+	"github.com/leasekv/leasekv/internal/admin"
 	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/membership"
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/cluster/settings"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/engine/policy"
 	"github.com/leasekv/leasekv/internal/engine/replica"
-	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/engine/runner"
+	"github.com/leasekv/leasekv/internal/storage/datadir"
 )
 
-// settingsState holds the node's copy of the cluster-wide settings.
-type settingsState struct {
+// settingsNode is what a settingsManager uses of its server.
+type settingsNode interface {
+	GetCluster() *topology.Cluster
+	IsReady() bool
+	Fail(err error)
+	raiseClusterVersion(version topology.ClusterVersion)
+	applyPublishedSettings()
+
+	getEngines() replica.EngineSet
+	callShards(call func(*replica.Engine)) bool
+	notifyShards(call func(*replica.Engine))
+
+	getConnector() admin.Connector
+	isFirstReadyVoter(ctx context.Context) bool
+	readMembership(ctx context.Context) (_ *membership.Record, encoded []byte, err error)
+	replaceMembership(ctx context.Context, previous []byte, next *membership.Record) error
+}
+
+// settingsManager owns the node's copy of the cluster-wide settings. This file stores and publishes it,
+// settings_change.go changes it for an operator, and user_confirmation.go reports whether it is current.
+type settingsManager struct {
+	node        settingsNode
+	nodeName    string
+	config      *config.Config
+	credentials *security.Credentials // nil without TLS.
+	directory   *datadir.Directory
+	work        *runner.WorkQueues
+	logger      *slog.Logger
+
 	// mutex serializes the changes of current and of server.cluster.
 	mutex           sync.Mutex
 	current         atomic.Pointer[settings.Settings]
 	storedTimestamp atomic.Uint64
 	isUnverified    bool // As in settings.Stored. Guarded by mutex.
+	// confirmationPoller is a semaphore, so that one of the connections in awaitConfirmation polls for all.
+	confirmationPoller chan struct{}
 }
 
-func (s *server) getSettings() *settings.Settings { return s.settings.current.Load() }
-
-func (s *server) getClusterVersion() topology.ClusterVersion {
-	return max(s.GetCluster().ClusterVersion, topology.MinClusterVersion)
+func (m *settingsManager) publishStoredSettings(stored settings.Stored) error {
+	m.storedTimestamp.Store(stored.Timestamp)
+	m.isUnverified = stored.IsUnverified
+	return m.publishSettings(stored.Settings)
 }
 
-func (s *server) loadSettings() (func() error, error) {
-	encoded, err := s.directory.LoadSettings()
-	if err != nil {
-		return nil, err
-	}
-	stored, err := settings.DecodeStored(encoded)
-	if err != nil {
-		return nil, fmt.Errorf("%w: settings in %s: %w", storage.ErrCorrupt, s.options.DataDirectory, err)
-	}
-	s.settings.storedTimestamp.Store(stored.Timestamp)
-	s.settings.isUnverified = stored.IsUnverified
-	return nil, s.publishSettings(stored.Settings)
+func (m *settingsManager) getSettings() *settings.Settings { return m.current.Load() }
+
+func (m *settingsManager) getClusterVersion() topology.ClusterVersion {
+	return max(m.node.GetCluster().ClusterVersion, topology.MinClusterVersion)
 }
 
-func (s *server) publishSettings(next *settings.Settings) error {
-	s.cluster.Store(s.GetCluster().RaiseClusterVersion(next.ClusterVersion))
-	s.settings.current.Store(next)
-	if s.credentials == nil || next.Users == nil {
+func (m *settingsManager) publishSettings(next *settings.Settings) error {
+	m.node.raiseClusterVersion(next.ClusterVersion)
+	m.current.Store(next)
+	if m.credentials == nil || next.Users == nil {
 		return nil
 	}
-	return s.credentials.SetReplicatedUsers(next.Users)
+	return m.credentials.SetReplicatedUsers(next.Users)
 }
 
-// applyLeasePeriods gives the clock and the transport the lease periods that the engine will use.
-func (s *server) applyLeasePeriods() {
-	current := s.getSettings()
-	s.clock.SetMaxLeaseDuration(policy.Timing{Period: current.GetLeasePeriods(s.options.Config.LeasePeriod).Max}.GetMaxGrantDuration())
-	s.transport.SetLeasePeriod(current.LeasePeriods.Current)
-}
-
-// SaveSettings implements replica.Host.
-func (s *server) SaveSettings(next *settings.Settings) {
-	s.settings.mutex.Lock()
-	defer s.settings.mutex.Unlock()
-	if next = s.getSettings().Merge(next); next == s.getSettings() {
+// saveSettings passes the settings that one engine has adopted to the other engines, the rest of the node and the disk.
+func (m *settingsManager) saveSettings(next *settings.Settings) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if next = m.getSettings().Merge(next); next == m.getSettings() {
 		return
 	}
-	s.logger.Info("adopted the cluster's settings", "timestamp", next.Timestamp)
-	s.notifyShards(func(engine *replica.Engine) { engine.SetSettings(next) })
-	if err := s.publishSettings(next); err != nil {
-		s.Fail(err)
+	m.logger.Info("adopted the cluster's settings", "timestamp", next.Timestamp)
+	m.node.notifyShards(func(engine *replica.Engine) { engine.SetSettings(next) })
+	if err := m.publishSettings(next); err != nil {
+		m.node.Fail(err)
 	}
-	s.applyLeasePeriods()
-	s.transport.SetCluster(s.GetCluster())
-	stored := settings.Stored{Settings: next, IsUnverified: s.settings.isUnverified}
-	s.work.queueSync(func() error { return s.storeSettings(stored) })
+	m.node.applyPublishedSettings()
+	stored := settings.Stored{Settings: next, IsUnverified: m.isUnverified}
+	m.work.QueueSync(func() error { return m.storeSettings(stored) })
 }
 
-func (s *server) markSettingsVerified() {
-	s.settings.mutex.Lock()
-	defer s.settings.mutex.Unlock()
-	if current := s.getSettings(); s.settings.isUnverified && current.Timestamp != 0 {
-		s.work.queueSync(func() error { return s.storeSettings(settings.Stored{Settings: current}) })
+func (m *settingsManager) markSettingsVerified() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if current := m.getSettings(); m.isUnverified && current.Timestamp != 0 {
+		m.work.QueueSync(func() error { return m.storeSettings(settings.Stored{Settings: current}) })
 	}
-	s.settings.isUnverified = false
+	m.isUnverified = false
 }
 
-func (s *server) storeSettings(next settings.Stored) error {
-	if err := s.directory.ForbidDowngrade(next.ClusterVersion); err != nil {
+func (m *settingsManager) storeSettings(next settings.Stored) error {
+	if err := m.directory.ForbidDowngrade(next.ClusterVersion); err != nil {
 		return err
 	}
-	if err := s.directory.SaveSettings(next.Encode()); err != nil {
+	if err := m.directory.SaveSettings(next.Encode()); err != nil {
 		return err
 	}
-	s.settings.storedTimestamp.Store(next.Timestamp)
+	m.storedTimestamp.Store(next.Timestamp)
 	return nil
 }
 
-func (s *server) adoptSettings(next *settings.Settings) {
-	s.callShards(func(engine *replica.Engine) { engine.SetSettings(next) })
+func (m *settingsManager) adoptSettings(next *settings.Settings) {
+	m.node.callShards(func(engine *replica.Engine) { engine.SetSettings(next) })
 }
 
-func (s *server) getDefaultSettings() settings.Defaults {
-	defaults := settings.Defaults{LeasePeriod: s.options.Config.LeasePeriod, Visibility: s.options.Config.Visibility}
-	if s.credentials != nil {
-		defaults.Users = s.credentials.GetUsers().GetEntries()
+func (m *settingsManager) getDefaultSettings() settings.Defaults {
+	defaults := settings.Defaults{LeasePeriod: m.config.LeasePeriod, Visibility: m.config.Visibility}
+	if m.credentials != nil {
+		defaults.Users = m.credentials.GetUsers().GetEntries()
 	}
 	return defaults
 }
 
-func (s *server) describeSettings() status.Settings {
-	current, defaults := s.getSettings(), s.getDefaultSettings()
+func (m *settingsManager) describeSettings() status.Settings {
+	current, defaults := m.getSettings(), m.getDefaultSettings()
 	result := status.Settings{
-		ClusterVersion: int(s.getClusterVersion()), StoredSettingsTimestamp: int64(s.settings.storedTimestamp.Load()),
+		ClusterVersion: int(m.getClusterVersion()), StoredSettingsTimestamp: int64(m.storedTimestamp.Load()),
 		IsLeasePeriodUnconfirmed: !current.LeasePeriods.IsConfirmed(), SettingDigests: map[string]string{},
 	}
 	for key, value := range current.GetValues(defaults) {

@@ -15,6 +15,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/policy"
+	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
 // upgradeCallTimeout bounds the call that ends the downgrades of one node.
@@ -25,27 +26,27 @@ type upgradeRequest struct {
 	ClusterVersion topology.ClusterVersion `json:"cluster_version"`
 }
 
-func (s *server) startSettingsRoutes() (func() error, error) {
-	s.adminRoutes = append(s.adminRoutes,
+func (m *settingsManager) listRoutes() []admin.Route {
+	return []admin.Route{
 		admin.NewJSONRoute("GET "+settings.Path, func(context.Context, struct{}) (settings.View, error) {
-			return s.getSettings().BuildView(s.getDefaultSettings()), nil
+			return m.getSettings().BuildView(m.getDefaultSettings()), nil
 		}),
-		admin.NewJSONRoute("POST "+settings.Path, s.changeSettings),
+		admin.NewJSONRoute("POST "+settings.Path, m.changeSettings),
 		admin.NewJSONRoute("POST "+settings.UpgradePath, func(_ context.Context, request upgradeRequest) (struct{}, error) {
-			return struct{}{}, s.directory.ForbidDowngrade(request.ClusterVersion)
-		}))
-	return nil, nil
+			return struct{}{}, m.directory.ForbidDowngrade(request.ClusterVersion)
+		}),
+	}
 }
 
-func (s *server) changeSettings(ctx context.Context, change settings.Change) (result settings.Result, err error) {
+func (m *settingsManager) changeSettings(ctx context.Context, change settings.Change) (result settings.Result, err error) {
 	admin.AddAuditAttributes(ctx, "command", change.Describe())
 	applyChange := func(current *settings.Settings) (*settings.Settings, error) {
-		return current.ApplyChange(change, s.getDefaultSettings(), time.Now())
+		return current.ApplyChange(change, m.getDefaultSettings(), time.Now())
 	}
-	if err := s.prepareChange(ctx, change); err != nil {
+	if err := m.prepareChange(ctx, change); err != nil {
 		return result, err
 	}
-	next, err := s.updateSettings(ctx, change.SkipsQuorum, applyChange)
+	next, err := m.updateSettings(ctx, change.SkipsQuorum, applyChange)
 	if errors.Is(err, settings.ErrOtherUsersFile) {
 		return result, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
 	} else if err != nil {
@@ -54,35 +55,35 @@ func (s *server) changeSettings(ctx context.Context, change settings.Change) (re
 	if change.User != nil {
 		result.Users = next.Users
 	}
-	result.UnreachedNodes = s.waitForSettings(ctx, next)
+	result.UnreachedNodes = m.waitForSettings(ctx, next)
 	if len(result.UnreachedNodes) > 0 {
 		if change.User != nil {
-			result.UnreachedRangeCount = countServableRanges(s.GetCluster(), result.UnreachedNodes)
+			result.UnreachedRangeCount = countServableRanges(m.node.GetCluster(), result.UnreachedNodes)
 		}
 		return result, nil
 	}
-	return result, s.confirmLeasePeriod(ctx, next, change.SkipsQuorum)
+	return result, m.confirmLeasePeriod(ctx, next, change.SkipsQuorum)
 }
 
 // prepareChange returns an error if the state of the cluster does not permit the change.
-func (s *server) prepareChange(ctx context.Context, change settings.Change) error {
+func (m *settingsManager) prepareChange(ctx context.Context, change settings.Change) error {
 	switch {
-	case s.directory.GetClusterID() == 0:
+	case m.directory.GetClusterID() == 0:
 		return errors.New("the cluster is not bootstrapped; until then, edit cluster.toml")
-	case change.User != nil && s.credentials == nil:
+	case change.User != nil && m.credentials == nil:
 		return errors.New("the cluster has no users, because credentials_dir is empty")
 	case change.User != nil && change.SkipsQuorum && !admin.IsNodeRequest(ctx):
-		return fmt.Errorf("without a quorum the password may be outdated; to change users, use a node's certificate: LEASEKV_ADMIN_USER=node:%s", s.self.Name)
-	case change.ClusterVersion > s.getClusterVersion():
-		return s.prepareUpgrade(ctx, change.ClusterVersion)
+		return fmt.Errorf("without a quorum the password may be outdated; to change users, use a node's certificate: LEASEKV_ADMIN_USER=node:%s", m.nodeName)
+	case change.ClusterVersion > m.getClusterVersion():
+		return m.prepareUpgrade(ctx, change.ClusterVersion)
 	}
-	current := s.getSettings()
-	next, err := current.ApplyChange(settings.Change{Assignments: change.Assignments}, s.getDefaultSettings(), time.Now())
+	current := m.getSettings()
+	next, err := current.ApplyChange(settings.Change{Assignments: change.Assignments}, m.getDefaultSettings(), time.Now())
 	if err != nil || next.LeasePeriods.Current == current.LeasePeriods.Current ||
-		next.LeasePeriods.Current >= current.GetLeasePeriods(s.options.Config.LeasePeriod).Current {
+		next.LeasePeriods.Current >= current.GetLeasePeriods(m.config.LeasePeriod).Current {
 		return err
 	}
-	return checkRoundTrips(membership.QueryStatuses(ctx, s.GetCluster().Nodes, s.getConnector()), next.LeasePeriods.Current)
+	return checkRoundTrips(membership.QueryStatuses(ctx, m.node.GetCluster().Nodes, m.node.getConnector()), next.LeasePeriods.Current)
 }
 
 // checkRoundTrips refuses a lease period with which a node would get no leases.
@@ -103,16 +104,16 @@ func checkRoundTrips(statuses membership.Statuses, period time.Duration) error {
 }
 
 // prepareUpgrade returns nil once every member supports version, and can no longer be downgraded.
-func (s *server) prepareUpgrade(ctx context.Context, version topology.ClusterVersion) error {
+func (m *settingsManager) prepareUpgrade(ctx context.Context, version topology.ClusterVersion) error {
 	if version != topology.LatestClusterVersion {
-		return fmt.Errorf("the command has cluster version %d, but node %s has %d; run the same release everywhere", version, s.self.Name, topology.LatestClusterVersion)
+		return fmt.Errorf("the command has cluster version %d, but node %s has %d; run the same release everywhere", version, m.nodeName, topology.LatestClusterVersion)
 	}
-	nodes := s.GetCluster().Nodes
-	if err := checkWireVersions(nodes, membership.QueryStatuses(ctx, nodes, s.getConnector()), version); err != nil {
+	nodes := m.node.GetCluster().Nodes
+	if err := checkWireVersions(nodes, membership.QueryStatuses(ctx, nodes, m.node.getConnector()), version); err != nil {
 		return err
 	}
 	return admin.CallEach(nodes, func(_ int, node topology.Node) error {
-		return s.getConnector().CallNode(ctx, &node, upgradeCallTimeout, http.MethodPost, settings.UpgradePath, upgradeRequest{version}, nil)
+		return m.node.getConnector().CallNode(ctx, &node, upgradeCallTimeout, http.MethodPost, settings.UpgradePath, upgradeRequest{version}, nil)
 	})
 }
 
@@ -129,47 +130,47 @@ func checkWireVersions(nodes []topology.Node, statuses membership.Statuses, vers
 }
 
 // updateSettings stores the result of update in the membership record, with a compare-and-set, and adopts it.
-func (s *server) updateSettings(ctx context.Context, skipsQuorum bool, update func(*settings.Settings) (*settings.Settings, error)) (*settings.Settings, error) {
+func (m *settingsManager) updateSettings(ctx context.Context, skipsQuorum bool, update func(*settings.Settings) (*settings.Settings, error)) (*settings.Settings, error) {
 	var record *membership.Record
 	var previous []byte
 	var err error
 	if !skipsQuorum {
-		if record, previous, err = s.readMembership(ctx); err != nil { // This adopts the record's settings.
+		if record, previous, err = m.node.readMembership(ctx); err != nil { // This adopts the record's settings.
 			return nil, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
 		}
 	}
 	if err := admin.CheckAuthorization(ctx); err != nil {
 		return nil, err
 	}
-	next, err := update(s.getSettings())
+	next, err := update(m.getSettings())
 	if err != nil {
 		return nil, err
 	}
 	if !skipsQuorum {
 		record.Settings = next
-		if err := s.replaceMembership(ctx, previous, record); err != nil {
+		if err := m.node.replaceMembership(ctx, previous, record); err != nil {
 			return nil, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
 		}
 	}
-	s.adoptSettings(next)
+	m.adoptSettings(next)
 	return next, nil
 }
 
 // waitForSettings returns the names of the members that have not stored expected within settings.SpreadTimeout. It returns
 // any only after the confirmations have ended that the other members gave before they had expected.
-func (s *server) waitForSettings(ctx context.Context, expected *settings.Settings) []string {
+func (m *settingsManager) waitForSettings(ctx context.Context, expected *settings.Settings) []string {
 	pollContext, cancel := context.WithTimeout(ctx, settings.SpreadTimeout)
 	defer cancel()
-	nodes, names := s.GetCluster().Nodes, []string{}
+	nodes, names := m.node.GetCluster().Nodes, []string{}
 	storedAt := make([]time.Time, len(nodes))
 	if admin.WaitUntil(pollContext, func() error {
 		return admin.CallEach(nodes, func(index int, node topology.Node) error {
 			if !storedAt[index].IsZero() {
 				return nil
 			}
-			state := membership.QueryStatuses(pollContext, []topology.Node{node}, s.getConnector())[node.ID]
+			state := membership.QueryStatuses(pollContext, []topology.Node{node}, m.node.getConnector())[node.ID]
 			// Settings that are newer than this node's may be a fork without the change, until this node has merged them.
-			if state == nil || uint64(state.StoredSettingsTimestamp) < expected.Timestamp || uint64(state.StoredSettingsTimestamp) > s.getSettings().Timestamp {
+			if state == nil || uint64(state.StoredSettingsTimestamp) < expected.Timestamp || uint64(state.StoredSettingsTimestamp) > m.getSettings().Timestamp {
 				return admin.ErrUnavailable
 			}
 			storedAt[index] = time.Now()
@@ -197,7 +198,7 @@ func countServableRanges(cluster *topology.Cluster, names []string) (rangeCount 
 		named := slices.DeleteFunc(slices.Clone(voters), func(id topology.NodeID) bool { return !slices.Contains(names, cluster.GetNode(id).Name) })
 		return len(named) >= rangelog.GetMajority(len(voters))
 	}
-	if cluster.SupportsSettingsQuorums() && !hasMajority(locateMembershipRecord(cluster)) && len(names) < rangelog.GetMajority(len(cluster.Nodes)) {
+	if cluster.SupportsSettingsQuorums() && !hasMajority(command.LocateMembershipKey(cluster)) && len(names) < rangelog.GetMajority(len(cluster.Nodes)) {
 		return 0
 	}
 	for rangeID := range topology.RangeID(cluster.RangeCount) {
@@ -209,21 +210,21 @@ func countServableRanges(cluster *topology.Cluster, names []string) (rangeCount 
 }
 
 // confirmLeasePeriod is the second step of rule R11. The argument stored is durable at every member.
-func (s *server) confirmLeasePeriod(ctx context.Context, stored *settings.Settings, skipsQuorum bool) error {
+func (m *settingsManager) confirmLeasePeriod(ctx context.Context, stored *settings.Settings, skipsQuorum bool) error {
 	if stored.LeasePeriods.IsConfirmed() {
 		return nil
 	}
-	_, err := s.updateSettings(ctx, skipsQuorum, func(current *settings.Settings) (*settings.Settings, error) {
+	_, err := m.updateSettings(ctx, skipsQuorum, func(current *settings.Settings) (*settings.Settings, error) {
 		return current.ConfirmLeasePeriod(stored.LeasePeriods.Max, time.Now()), nil
 	})
 	return err
 }
 
 // resumeLeasePeriodChange finishes a change of lease_period whose command did not reach every member.
-func (s *server) resumeLeasePeriodChange(ctx context.Context) error {
-	current := s.getSettings()
-	if current.LeasePeriods.IsConfirmed() || !s.isFirstReadyVoter(ctx) || len(s.waitForSettings(ctx, current)) > 0 {
+func (m *settingsManager) resumeLeasePeriodChange(ctx context.Context) error {
+	current := m.getSettings()
+	if current.LeasePeriods.IsConfirmed() || !m.node.isFirstReadyVoter(ctx) || len(m.waitForSettings(ctx, current)) > 0 {
 		return nil
 	}
-	return s.confirmLeasePeriod(ctx, current, false)
+	return m.confirmLeasePeriod(ctx, current, false)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/membership"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
 func TestUpgradeIsRefusedWhileOneNodeHasEarlierWireVersion(t *testing.T) {
@@ -24,7 +25,7 @@ func TestUnreachedNodesServeOnlyWithAQuorum(t *testing.T) {
 	}
 	cluster, err := topology.NewCluster(len(nodes), 1, []topology.Site{{Name: "a", Region: "a", IsVoter: true}}, nodes)
 	require.NoError(t, err)
-	recordVoter := cluster.GetNode(cluster.GetVoters(locateMembershipRecord(cluster))[0]).Name
+	recordVoter := cluster.GetNode(cluster.GetVoters(command.LocateMembershipKey(cluster))[0]).Name
 	others := slices.DeleteFunc([]string{"a-0", "a-1", "a-2", "a-3"}, func(name string) bool { return name == recordVoter })
 	require.Equal(t, 1, countServableRanges(cluster, []string{recordVoter}))
 	require.Equal(t, 3, countServableRanges(cluster, others))

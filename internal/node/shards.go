@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/engine/callqueue"
 	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/engine/runner"
 	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/wal"
@@ -19,37 +19,22 @@ import (
 // shardSet has an engine and its driver for each shard.
 type shardSet struct {
 	engines replica.EngineSet
-	drivers []*driver
+	drivers []*runner.Driver
 }
 
 // shardHost implements replica.Host for one shard.
 type shardHost struct {
 	*server
-	driver *driver
+	driver *runner.Driver
 }
 
-// Run implements replica.Host. It skips the work of a halted engine.
+// Run implements replica.Host.
 func (h shardHost) Run(queue replica.Queue, work, done func()) {
-	d := h.driver
-	d.tasks.Add(1)
-	h.work.queueTask(queue, task{
-		work: func() {
-			if !d.isStopped.Load() {
-				work()
-			}
-		},
-		finish: func(isDone bool) {
-			defer d.tasks.Done()
-			switch priority := queue.GetPriority(); {
-			case !isDone:
-			case priority == callqueue.ClientPriority:
-				d.awaitCall(priority, done) // The wait bounds the values that are loaded.
-			default:
-				d.postCall(priority, 0, done)
-			}
-		},
-	})
+	h.driver.RunTask(&h.work, queue, work, done)
 }
+
+// GetCPUTime implements replica.Host.
+func (shardHost) GetCPUTime() time.Duration { return runner.GetCPUTime() }
 
 // openShards applies a shard_count of the configuration file. Without one the node keeps the count that it last had.
 func (s *server) openShards() (func() error, error) {
@@ -67,7 +52,7 @@ func (s *server) openShards() (func() error, error) {
 		s.joinMutex.Lock()
 		defer s.joinMutex.Unlock()
 		s.stopShards()
-		s.work.workers.Wait()
+		s.work.AwaitWorkers()
 		return nil
 	}, nil
 }
@@ -78,49 +63,49 @@ func (s *server) startShards() (err error) {
 	cluster, settings := s.GetCluster(), s.options.Config
 	leaderRangeCount := max(1, cluster.RangeCount/len(cluster.GetVoters(0))/len(cluster.GetSiteNodes(s.self.Site)))
 	s.writeChangeMarker()
-	s.work.log = &storage.GroupLog{Log: &limitedLog{Log: s.log, monitor: &s.capacity}}
+	s.work.Log = &storage.GroupLog{Log: &limitedLog{Log: s.log, monitor: &s.capacity}}
 	shards := new(shardSet)
 	shards.engines, err = replica.NewEngineSet(replica.Options{
-		NodeID: s.self.ID, Cluster: cluster, LeasePeriod: settings.LeasePeriod, Visibility: replica.NewVisibilityPolicy(settings.Visibility), Settings: s.getSettings(),
-		HasNoUsers: s.credentials == nil, AreSettingsUnverified: s.settings.isUnverified, ReportSettingsVerified: s.markSettingsVerified,
+		NodeID: s.self.ID, Cluster: cluster, LeasePeriod: settings.LeasePeriod, Visibility: replica.NewVisibilityPolicy(settings.Visibility), Settings: s.settings.getSettings(),
+		HasNoUsers: s.credentials == nil, AreSettingsUnverified: s.settings.isUnverified, ReportSettingsVerified: s.settings.markSettingsVerified,
 		MemoryBytes: s.capacity.limits.GetScalableMemoryBytes(), CheckpointInterval: checkpointInterval, DigestInterval: digestPeriod / time.Duration(leaderRangeCount),
 		SiteAsymmetries: settings.Clock.SiteAsymmetries, HasDelayedReads: s.readDelay.hasDelayedReads,
 		Clock: s.clock, Random: rand.New(rand.NewChaCha8(seed)), Logger: s.logger,
-		Store: limitedStore{s.store, &s.capacity}, Log: s.work.log,
+		Store: limitedStore{s.store, &s.capacity}, Log: s.work.Log,
 		Changes: s.changes.log, IsLogRolledBack: s.log.GetVerdict() > wal.CounterMissing, IsLogCopied: s.log.IsCopy(),
 	}, s.directory.GetShardCount(), func(options *replica.Options) {
-		d := newDriver(options)
+		d := runner.NewDriver(options)
 		shards.drivers = append(shards.drivers, d)
 		options.Network, options.Host = s.transport.GetShardNetwork(options.Shard), shardHost{s, d}
 	})
 	for index, d := range shards.drivers {
 		if err == nil {
-			err = d.attachEngine(shards.engines[index])
+			err = d.AttachEngine(shards.engines[index])
 		}
 	}
 	if err != nil {
 		for _, d := range shards.drivers {
-			d.abortStart()
+			d.AbortStart()
 		}
 		return err
 	}
 	s.shards.Store(shards)
 	for _, d := range shards.drivers {
-		d.start()
+		d.Start()
 	}
 	return nil
 }
 
 func (s *server) haltShards() {
 	for _, d := range s.shards.Load().drivers {
-		d.halt()
+		d.Halt()
 	}
 }
 
 func (s *server) stopShards() {
 	s.haltShards()
 	for _, d := range s.shards.Load().drivers {
-		d.stop()
+		d.Stop()
 	}
 }
 
@@ -133,7 +118,7 @@ func (s *server) joinCluster(clusterID uint64, shardCount int) error {
 		if s.options.Config.ShardCount != 0 || s.IsReady() || ownCount > 1 {
 			return fmt.Errorf("the cluster's shard_count is %d, but that of node %s is %d", shardCount, s.self.Name, ownCount)
 		}
-		if s.shards.Load().drivers[0].isStopped.Load() {
+		if s.shards.Load().drivers[0].IsStopped() {
 			return errStopping
 		}
 		if err := s.restartShards(shardCount); err != nil {
@@ -171,7 +156,7 @@ func (s *server) tryReceiveMessage(from topology.NodeID, channel transport.Chann
 func (s *server) routeMessage(from topology.NodeID, channel transport.Channel, payload []byte, mayWait bool) (isTaken bool) {
 	drivers := s.shards.Load().drivers
 	index, payload, isTagged := transport.RemoveShardTag(payload, len(drivers))
-	return !isTagged || drivers[index].receiveMessage(from, channel, payload, mayWait)
+	return !isTagged || drivers[index].ReceiveMessage(from, channel, payload, mayWait)
 }
 
 // getEngines is for the methods that are safe for concurrent use.
@@ -180,13 +165,13 @@ func (s *server) getEngines() replica.EngineSet { return s.shards.Load().engines
 // callShard runs call with exclusive access to the range's engine. It reports false, without running it, after a halt.
 func (s *server) callShard(rangeID topology.RangeID, call func(*replica.Engine)) bool {
 	drivers := s.shards.Load().drivers
-	return drivers[rangeID.GetShardIndex(len(drivers))].callEngine(call)
+	return drivers[rangeID.GetShardIndex(len(drivers))].CallEngine(call)
 }
 
 // callShards is callShard for each engine in turn.
 func (s *server) callShards(call func(*replica.Engine)) bool {
 	for _, d := range s.shards.Load().drivers {
-		if !d.callEngine(call) {
+		if !d.CallEngine(call) {
 			return false
 		}
 	}
@@ -196,7 +181,7 @@ func (s *server) callShards(call func(*replica.Engine)) bool {
 // notifyShards queues call for each engine, ahead of every later message and call. An engine may be the caller.
 func (s *server) notifyShards(call func(*replica.Engine)) {
 	for _, d := range s.shards.Load().drivers {
-		d.submitCall(callqueue.Call{Run: func() { call(d.engine) }, Priority: callqueue.LeasePriority}, false)
+		d.NotifyEngine(call)
 	}
 }
 

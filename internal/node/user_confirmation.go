@@ -20,42 +20,44 @@ var confirmationErrors = [...]error{
 }
 
 // getConfirmation keeps a node from serving a user whose removal it has missed.
-func (s *server) getConfirmation() settingssync.Confirmation { return s.getEngines().GetConfirmation() }
+func (m *settingsManager) getConfirmation() settingssync.Confirmation {
+	return m.node.getEngines().GetConfirmation()
+}
 
 // awaitConfirmation returns settingssync.ConfirmationPending only after the deadline.
-func (s *server) awaitConfirmation(deadline time.Time) settingssync.Confirmation {
-	if state := s.getConfirmation(); state != settingssync.ConfirmationPending {
+func (m *settingsManager) awaitConfirmation(deadline time.Time) settingssync.Confirmation {
+	if state := m.getConfirmation(); state != settingssync.ConfirmationPending {
 		return state
-	} else if !s.IsReady() {
+	} else if !m.node.IsReady() {
 		return settingssync.Unconfirmed
 	}
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
-	for s.getConfirmation() == settingssync.ConfirmationPending && ctx.Err() == nil {
+	for m.getConfirmation() == settingssync.ConfirmationPending && ctx.Err() == nil {
 		select {
-		case s.confirmationPoller <- struct{}{}:
-			if s.getConfirmation() == settingssync.ConfirmationPending {
+		case m.confirmationPoller <- struct{}{}:
+			if m.getConfirmation() == settingssync.ConfirmationPending {
 				time.Sleep(confirmationPollInterval)
 			}
-			<-s.confirmationPoller
+			<-m.confirmationPoller
 		case <-ctx.Done():
 		}
 	}
-	return s.getConfirmation()
+	return m.getConfirmation()
+}
+
+// checkAdminUsersConfirmed is admin.Guard.CheckUsersConfirmed.
+func (m *settingsManager) checkAdminUsersConfirmed(deadline time.Time) error {
+	if state := m.awaitConfirmation(deadline); state != settingssync.Unconfirmed {
+		return confirmationErrors[state]
+	}
+	return admin.ErrNoMajority
 }
 
 // checkUsersConfirmed returns an error reply.
 func (s *server) checkUsersConfirmed(deadline time.Time) error {
-	if err := confirmationErrors[s.awaitConfirmation(deadline)]; err != nil {
+	if err := confirmationErrors[s.settings.awaitConfirmation(deadline)]; err != nil {
 		return cmp.Or(s.checkServing(), err)
 	}
 	return nil
-}
-
-// checkAdminUsersConfirmed is admin.Guard.CheckUsersConfirmed.
-func (s *server) checkAdminUsersConfirmed(deadline time.Time) error {
-	if state := s.awaitConfirmation(deadline); state != settingssync.Unconfirmed {
-		return confirmationErrors[state]
-	}
-	return admin.ErrNoMajority
 }

@@ -40,12 +40,8 @@ func (e *Engine) needsSettingsQuorum() bool {
 	return !e.options.HasNoUsers && e.cluster.SupportsSettingsQuorums()
 }
 
-func (e *Engine) locateRecord() topology.RangeID {
-	return e.cluster.LocateKey([]byte(command.MembershipKey))
-}
-
 func (e *Engine) getRecordVoters() []topology.NodeID {
-	id := e.locateRecord()
+	id := command.LocateMembershipKey(e.cluster)
 	if r := e.replicas[id].Load(); r != nil && r.isPlaced {
 		return r.getVoters()
 	}
@@ -73,7 +69,7 @@ func (e *Engine) watchQuorumPeers(missingFor time.Duration) {
 	if site := e.cluster.FindSite(e.site); site == nil || !site.IsVoter || e.confirmation.tracker.GetConfirmedAt() == 0 && missingFor <= settingssync.RenewalAge {
 		return
 	}
-	watched := e.cluster.GetHolders(e.site, e.locateRecord())
+	watched := e.cluster.GetHolders(e.site, command.LocateMembershipKey(e.cluster))
 	if missingFor > maxRelayWait {
 		watched = slices.Concat(e.getRecordVoters(), e.cluster.GetSiteNodes(e.site))
 	}

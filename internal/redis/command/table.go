@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/storage"
 )
@@ -223,4 +224,9 @@ func (s *Spec) AppendReadReply(reply []byte, protocol int, records []storage.Rec
 		}
 	}
 	return s.read(reply, protocol, records, now)
+}
+
+// LocateMembershipKey returns the range that stores MembershipKey.
+func LocateMembershipKey(cluster *topology.Cluster) topology.RangeID {
+	return cluster.LocateKey([]byte(MembershipKey))
 }

@@ -1,4 +1,4 @@
-package node
+package runner
 
 import (
 	"sync"
@@ -10,11 +10,12 @@ import (
 // maxConcurrentReads bounds the goroutines that wait for the store on behalf of the engines.
 const maxConcurrentReads = 32
 
-// workQueues runs the blocking work of all shards, so a serial queue is serial in the whole node.
-type workQueues struct {
-	// log is committed after each batch of LogQueue. It changes only while that queue is idle.
-	log     *storage.GroupLog
-	fail    func(error)
+// WorkQueues runs the blocking work of all shards, so a serial queue is serial in the whole node.
+type WorkQueues struct {
+	// Log is committed after each batch of LogQueue. It changes only while that queue is idle.
+	Log *storage.GroupLog
+	// Fail reports an error after which the node must stop.
+	Fail    func(error)
 	workers sync.WaitGroup
 	queues  [replica.QueueCount]workQueue
 }
@@ -32,7 +33,7 @@ type task struct {
 	finish func(isDone bool)
 }
 
-func (w *workQueues) queueTask(queue replica.Queue, next task) {
+func (w *WorkQueues) queueTask(queue replica.Queue, next task) {
 	q := &w.queues[queue]
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -43,14 +44,17 @@ func (w *workQueues) queueTask(queue replica.Queue, next task) {
 	}
 }
 
-// queueSync runs work, which belongs to no shard, on SyncQueue.
-func (w *workQueues) queueSync(work func() error) {
+// QueueSync runs work, which belongs to no shard, on SyncQueue.
+func (w *WorkQueues) QueueSync(work func() error) {
 	w.queueTask(replica.SyncQueue, task{finish: func(bool) {}, work: func() {
 		if err := work(); err != nil {
-			w.fail(err)
+			w.Fail(err)
 		}
 	}})
 }
+
+// AwaitWorkers returns once every queued task has finished.
+func (w *WorkQueues) AwaitWorkers() { w.workers.Wait() }
 
 // takeTasks moves the next task, or all of them, to batch. The worker must end if there is none.
 func (q *workQueue) takeTasks(batch []task, takesAll bool) []task {
@@ -68,7 +72,7 @@ func (q *workQueue) takeTasks(batch []task, takesAll bool) []task {
 	return batch
 }
 
-func (w *workQueues) runTasks(queue replica.Queue) {
+func (w *WorkQueues) runTasks(queue replica.Queue) {
 	q, isLog := &w.queues[queue], queue == replica.LogQueue
 	for batch := q.takeTasks(nil, isLog); len(batch) > 0; batch = q.takeTasks(batch[:0], isLog) {
 		for _, next := range batch {
@@ -76,10 +80,10 @@ func (w *workQueues) runTasks(queue replica.Queue) {
 		}
 		var err error
 		if isLog {
-			err = w.log.Commit()
+			err = w.Log.Commit()
 		}
 		if err != nil {
-			w.fail(err)
+			w.Fail(err)
 		}
 		for _, next := range batch {
 			next.finish(err == nil)

@@ -1,4 +1,4 @@
-package node
+package keyscan
 
 import (
 	"bytes"
@@ -27,14 +27,15 @@ import (
 
 const (
 	steppedWallOrigin = time.Duration(1.8e18)
-	steppedDeadline   = 10 * time.Second
+	steppedExpiration = 10 * time.Second
 )
 
-// steppedNode is a sole node whose time and disk work advance only in runUntil. Its key "token" expires at steppedDeadline.
+// steppedNode is a sole node whose time and disk work advance only in runUntil. Its key "token" expires at steppedExpiration.
 type steppedNode struct {
 	storage.Store
 	t               *testing.T
-	keys            keyspace
+	keys            *Scanner
+	cluster         *topology.Cluster
 	engine          *replica.Engine
 	now, clockBound time.Duration
 	tasks           []func()
@@ -50,6 +51,12 @@ func (*steppedNode) GetQueuedBytes(topology.NodeID, transport.Channel) int { ret
 func (*steppedNode) Send(topology.NodeID, transport.Channel, []byte)       {}
 func (n *steppedNode) Fail(err error)                                      { n.t.Fatal(err) }
 func (n *steppedNode) ReadFast() clock.Reading                             { return n.Read() }
+func (n *steppedNode) GetCluster() *topology.Cluster                       { return n.cluster }
+func (*steppedNode) GetSlotMap() *resp.SlotMap                             { return nil }
+
+func (n *steppedNode) CreateStoreBarrier(rangeID topology.RangeID) replica.StoreBarrier {
+	return replica.EngineSet{n.engine}.CreateStoreBarrier(rangeID)
+}
 
 func (n *steppedNode) Read() clock.Reading {
 	wall := steppedWallOrigin + n.now
@@ -102,21 +109,19 @@ func startSteppedNode(t *testing.T, clockBound time.Duration) *steppedNode {
 		Store: n.Store, Log: memory.NewLog(), Changes: changelog.NewLog(1, make([]byte, 1<<12), nil), Logger: slog.New(slog.DiscardHandler),
 	}, 1, func(*replica.Options) {})
 	require.NoError(t, err)
-	n.engine, n.keys = engines[0], keyspace{&server{store: n}}
-	n.keys.cluster.Store(cluster)
-	n.keys.shards.Store(&shardSet{engines: engines})
+	n.engine, n.cluster, n.keys = engines[0], cluster, &Scanner{Node: n, Store: n}
 	n.engine.Bootstrap(func() {})
-	n.runUntil(steppedDeadline / 2)
-	n.setToken(fmt.Sprint("PXAT ", (steppedWallOrigin + steppedDeadline).Milliseconds()))
+	n.runUntil(steppedExpiration / 2)
+	n.setToken(fmt.Sprint("PXAT ", (steppedWallOrigin + steppedExpiration).Milliseconds()))
 	return n
 }
 
-func TestKeyspaceReadOmitsExpiredKeyThatIsDeletedMeanwhile(t *testing.T) {
+func TestKeyScanReadOmitsExpiredKeyThatIsDeletedMeanwhile(t *testing.T) {
 	startNode := func() *steppedNode {
 		n := startSteppedNode(t, time.Millisecond)
-		n.runUntil(steppedDeadline + 3*time.Millisecond)
+		n.runUntil(steppedExpiration + 3*time.Millisecond)
 		require.EqualValues(t, 1, n.Store.CountKeys(0))
-		n.onKeyRead = func() { n.runUntil(steppedDeadline + 2*time.Second) }
+		n.onKeyRead = func() { n.runUntil(steppedExpiration + 2*time.Second) }
 		return n
 	}
 	t.Run("SCAN", func(t *testing.T) {
@@ -131,18 +136,18 @@ func TestKeyspaceReadOmitsExpiredKeyThatIsDeletedMeanwhile(t *testing.T) {
 	})
 }
 
-// The key exists throughout: it is overwritten between its seal and its deadline, after the barrier, and the store lacks that write.
-func TestKeyspaceReadKeepsKeyThatIsOverwrittenAfterItsBarrier(t *testing.T) {
-	// With the wide bound, the deadline may have passed at the barrier, so the read must wait for the store.
+// The key exists throughout: it is overwritten between its seal and its expiration time, after the barrier, and the store lacks that write.
+func TestKeyScanReadKeepsKeyThatIsOverwrittenAfterItsBarrier(t *testing.T) {
+	// With the wide bound, the expiration time may have passed at the barrier, so the read must wait for the store.
 	for clockBound, isWaitExpected := range map[time.Duration]bool{time.Millisecond: false, 200 * time.Millisecond: true} {
 		t.Run(clockBound.String(), func(t *testing.T) {
 			n := startSteppedNode(t, clockBound)
-			n.runUntil(steppedDeadline - 40*time.Millisecond)
-			reader := copyReader{server: n.keys.server, end: 1}
+			n.runUntil(steppedExpiration - 40*time.Millisecond)
+			reader := copyReader{Scanner: n.keys, end: 1}
 			reader.createBarriers(0)
 			n.clockBound, n.isStoreStalled = time.Millisecond, true
 			n.setToken("")
-			n.runUntil(steppedDeadline + time.Second)
+			n.runUntil(steppedExpiration + time.Second)
 			timeout := 20 * time.Second
 			if isWaitExpected {
 				timeout = 20 * time.Millisecond

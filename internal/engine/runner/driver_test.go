@@ -1,4 +1,4 @@
-package node
+package runner
 
 import (
 	"testing"
@@ -11,8 +11,8 @@ import (
 )
 
 func TestQueuedLargeMessageLeavesCapacityForCommands(t *testing.T) {
-	d := newDriver(&replica.Options{MemoryBytes: 64 << 20})
-	require.True(t, d.receiveMessage(2, transport.RequestChannel, make([]byte, command.MaxReplySize), false))
-	require.False(t, d.receiveMessage(2, transport.RequestChannel, nil, false), "the queue is full for messages")
+	d := NewDriver(&replica.Options{MemoryBytes: 64 << 20})
+	require.True(t, d.ReceiveMessage(2, transport.RequestChannel, make([]byte, command.MaxReplySize), false))
+	require.False(t, d.ReceiveMessage(2, transport.RequestChannel, nil, false), "the queue is full for messages")
 	require.True(t, d.hasCapacityForCommand())
 }

@@ -1,4 +1,4 @@
-package node
+package runner
 
 import (
 	"errors"
@@ -20,14 +20,14 @@ func (f appendFunction) Append(updates []storage.LogUpdate) error { return f.app
 
 func TestLogTasksShareOneSyncAndFinishAfterIt(t *testing.T) {
 	var events []string
-	queues := workQueues{fail: func(err error) { events = append(events, err.Error()) }}
+	queues := WorkQueues{Fail: func(err error) { events = append(events, err.Error()) }}
 	queueAppend := func() {
 		queues.queueTask(replica.LogQueue, task{
-			work:   func() { _ = queues.log.Append(make([]storage.LogUpdate, 1)) },
+			work:   func() { _ = queues.Log.Append(make([]storage.LogUpdate, 1)) },
 			finish: func(isDone bool) { events = append(events, fmt.Sprint("done: ", isDone)) },
 		})
 	}
-	queues.log = &storage.GroupLog{Log: appendFunction{appendUpdates: func(updates []storage.LogUpdate) error {
+	queues.Log = &storage.GroupLog{Log: appendFunction{appendUpdates: func(updates []storage.LogUpdate) error {
 		if events = append(events, fmt.Sprint("sync of ", len(updates))); len(updates) == 3 {
 			return errors.New("disk failed")
 		}

@@ -1,4 +1,4 @@
-package node
+package keyscan
 
 import (
 	"context"
@@ -24,7 +24,7 @@ const (
 
 // copyReader reads this node's copies of the ranges before end from the store, in ascending order.
 type copyReader struct {
-	*server
+	*Scanner
 	end topology.RangeID
 	// barriers is filled for all remaining ranges at the first wait, so that the waits overlap.
 	barriers map[topology.RangeID]replica.StoreBarrier
@@ -35,12 +35,12 @@ type copyReader struct {
 // readRange calls read while the store has a complete copy of the range with every acknowledged write. The
 // records that passed covers have expired.
 func (r *copyReader) readRange(ctx context.Context, rangeID topology.RangeID, read func(passed rangelog.Seal) error) error {
-	if rangeCount := r.GetCluster().RangeCount; int(r.end) > rangeCount {
+	if rangeCount := r.Node.GetCluster().RangeCount; int(r.end) > rangeCount {
 		return fmt.Errorf("end range is %d, expected at most range_count %d", r.end, rangeCount)
 	}
 	barrier, isCreated := r.barriers[rangeID]
 	if !isCreated {
-		barrier = r.getEngines().CreateStoreBarrier(rangeID)
+		barrier = r.Node.CreateStoreBarrier(rangeID)
 	}
 	isValid, isStored := r.awaitBarrier(ctx, rangeID, barrier)
 	if isStored {
@@ -58,9 +58,9 @@ func (r *copyReader) readRange(ctx context.Context, rangeID topology.RangeID, re
 	}
 	switch {
 	case !isValid:
-		return fmt.Errorf("node %s has no lease on range %d", r.self.Name, rangeID)
+		return fmt.Errorf("node %s has no lease on range %d", r.Self.Name, rangeID)
 	case !isStored:
-		return fmt.Errorf("node %s has not stored the latest writes of range %d", r.self.Name, rangeID)
+		return fmt.Errorf("node %s has not stored the latest writes of range %d", r.Self.Name, rangeID)
 	}
 	return nil
 }
@@ -88,8 +88,8 @@ func (r *copyReader) awaitOverwrites(ctx context.Context, rangeID topology.Range
 	return nil
 }
 
-func (s *server) newUndecidedError(rangeID topology.RangeID) error {
-	return fmt.Errorf("node %s cannot decide which keys of range %d have expired", s.self.Name, rangeID)
+func (s *Scanner) newUndecidedError(rangeID topology.RangeID) error {
+	return fmt.Errorf("node %s cannot decide which keys of range %d have expired", s.Self.Name, rangeID)
 }
 
 // awaitExpiry returns a seal that covers every key that a read has found expired before the barrier.
@@ -114,16 +114,16 @@ func (r *copyReader) createBarriers(start topology.RangeID) {
 func (r *copyReader) buildBarriers(start topology.RangeID) map[topology.RangeID]replica.StoreBarrier {
 	barriers := make(map[topology.RangeID]replica.StoreBarrier, r.end-start)
 	for rangeID := start; rangeID < r.end; rangeID++ {
-		barriers[rangeID] = r.getEngines().CreateStoreBarrier(rangeID)
+		barriers[rangeID] = r.Node.CreateStoreBarrier(rangeID)
 	}
 	return barriers
 }
 
-func (k keyspace) countLocalKeys(ctx context.Context, ranges resp.RangeInterval) (keyCount int64, err error) {
-	reader := copyReader{server: k.server, end: ranges.End}
+func (s *Scanner) countLocalKeys(ctx context.Context, ranges resp.RangeInterval) (keyCount int64, err error) {
+	reader := copyReader{Scanner: s, end: ranges.End}
 	for rangeID := ranges.Start; rangeID < ranges.End && err == nil; rangeID++ {
 		err = reader.readRange(ctx, rangeID, func(passed rangelog.Seal) error {
-			unexpiredCount, err := k.countUnexpiredKeys(ctx, rangeID, passed)
+			unexpiredCount, err := s.countUnexpiredKeys(ctx, rangeID, passed)
 			keyCount += unexpiredCount
 			return err
 		})
@@ -132,41 +132,41 @@ func (k keyspace) countLocalKeys(ctx context.Context, ranges resp.RangeInterval)
 }
 
 // countUnexpiredKeys repeats its reads if an expired record is removed between them. No write adds one.
-func (k keyspace) countUnexpiredKeys(ctx context.Context, rangeID topology.RangeID, passed rangelog.Seal) (int64, error) {
+func (s *Scanner) countUnexpiredKeys(ctx context.Context, rangeID topology.RangeID, passed rangelog.Seal) (int64, error) {
 	var storedCount int64
 	for previousCount := int64(-1); ; {
-		expiredCount, err := k.store.CountExpiredKeys(rangeID, passed.Until, passed.Index)
+		expiredCount, err := s.Store.CountExpiredKeys(rangeID, passed.Until, passed.Index)
 		if err != nil || expiredCount == previousCount {
 			return storedCount - expiredCount, err
 		}
-		if storedCount, err = k.countStoredKeys(rangeID); err != nil || expiredCount == 0 {
+		if storedCount, err = CountStoredKeys(s.Store, s.Node.GetCluster(), rangeID); err != nil || expiredCount == 0 {
 			return storedCount, err
 		}
 		if previousCount = expiredCount; ctx.Err() != nil {
-			return 0, k.newUndecidedError(rangeID)
+			return 0, s.newUndecidedError(rangeID)
 		}
 	}
 }
 
 // scanLocalKeys continues through adjacent ranges until the page is full or a range is not readable here.
-func (k keyspace) scanLocalKeys(ctx context.Context, request scanRequest) (scanPage, error) {
+func (s *Scanner) scanLocalKeys(ctx context.Context, request scanRequest) (scanPage, error) {
 	page, limit := scanPage{Next: request.Position}, min(request.Limit, maxPageSize)
-	reader := copyReader{server: k.server, end: request.End}
+	reader := copyReader{Scanner: s, end: request.End}
 	for scannedCount := 0; len(page.Keys) < limit && scannedCount < maxScannedKeyCount && getRange(page.Next) < request.End; {
 		rangeID := getRange(page.Next)
 		var keys [][]byte
 		var position uint64
 		err := reader.readRange(ctx, rangeID, func(passed rangelog.Seal) (err error) {
 			hasExpiredKey := false // This precedes the scan, because a listed key may be deleted right after it.
-			if err := k.store.VisitExpiringKeys(rangeID, 0, passed.Until, func(*storage.Write) bool {
+			if err := s.Store.VisitExpiringKeys(rangeID, 0, passed.Until, func(*storage.Write) bool {
 				hasExpiredKey = true
 				return false
 			}); err != nil {
 				return err
 			}
-			keys, position, err = k.store.ScanKeys(rangeID, page.Next%(1<<storage.ScanPositionBitCount), limit-len(page.Keys))
+			keys, position, err = s.Store.ScanKeys(rangeID, page.Next%(1<<storage.ScanPositionBitCount), limit-len(page.Keys))
 			if scannedCount += len(keys); err == nil && hasExpiredKey {
-				keys, err = k.removeExpiredKeys(rangeID, keys, passed)
+				keys, err = s.removeExpiredKeys(rangeID, keys, passed)
 			}
 			return err
 		})
@@ -185,12 +185,12 @@ func (k keyspace) scanLocalKeys(ctx context.Context, request scanRequest) (scanP
 }
 
 // removeExpiredKeys also removes the keys that no longer exist, which may have expired.
-func (k keyspace) removeExpiredKeys(rangeID topology.RangeID, keys [][]byte, passed rangelog.Seal) (_ [][]byte, err error) {
+func (s *Scanner) removeExpiredKeys(rangeID topology.RangeID, keys [][]byte, passed rangelog.Seal) (_ [][]byte, err error) {
 	var buffer []byte
 	keys = slices.DeleteFunc(keys, func(key []byte) bool {
 		var record storage.Record
 		if err == nil {
-			record, buffer, err = k.store.Get(rangeID, key, buffer[:0])
+			record, buffer, err = s.Store.Get(rangeID, key, buffer[:0])
 		}
 		return !record.Exists || passed.CoversRecord(&record)
 	})
@@ -199,4 +199,17 @@ func (k keyspace) removeExpiredKeys(rangeID topology.RangeID, keys [][]byte, pas
 
 func getRange(position uint64) topology.RangeID {
 	return topology.RangeID(position >> storage.ScanPositionBitCount)
+}
+
+// CountStoredKeys returns the number of clients' keys that the store has in a range.
+func CountStoredKeys(store storage.Store, cluster *topology.Cluster, rangeID topology.RangeID) (int64, error) {
+	keyCount := store.CountKeys(rangeID)
+	if rangeID != command.LocateMembershipKey(cluster) {
+		return keyCount, nil
+	}
+	record, _, err := store.Get(rangeID, []byte(command.MembershipKey), nil)
+	if record.Exists {
+		keyCount--
+	}
+	return keyCount, err
 }

@@ -1,4 +1,4 @@
-package node
+package keyscan
 
 import (
 	"context"
@@ -28,7 +28,7 @@ func (k *blockingKeyScanner) CountKeys(_ context.Context, intervals []resp.Range
 func TestConcurrentKeyCountsOpenFewConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		blocking := &blockingKeyScanner{released: make(chan struct{})}
-		limited := newLimitedKeyspace(blocking, 25)
+		limited := NewLimitedScanner(blocking, 25)
 		for range 100 {
 			go func() {
 				_, err := limited.CountKeys(t.Context(), make([]resp.RangeInterval, 6))
@@ -48,7 +48,7 @@ func (k *blockingKeyScanner) ScanKeys(context.Context, uint64, topology.RangeID,
 	return nil, 0, nil
 }
 
-func TestKeyspaceQueryOfBlockedStoreEndsWithinAnswerTime(t *testing.T) {
+func TestKeyScanQueryOfBlockedStoreEndsWithinAnswerTime(t *testing.T) {
 	for name, runQuery := range map[string]func(context.Context, resp.KeyScanner) error{
 		"count": func(ctx context.Context, k resp.KeyScanner) error { _, err := k.CountKeys(ctx, nil); return err },
 		"scan":  func(ctx context.Context, k resp.KeyScanner) error { _, _, err := k.ScanKeys(ctx, 0, 1, 1); return err },
@@ -58,7 +58,7 @@ func TestKeyspaceQueryOfBlockedStoreEndsWithinAnswerTime(t *testing.T) {
 			time.AfterFunc(time.Minute, func() { close(blocking.released) })
 			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 			defer cancel()
-			assert.ErrorIs(t, runQuery(ctx, newLimitedKeyspace(blocking, 25)), context.DeadlineExceeded, name)
+			assert.ErrorIs(t, runQuery(ctx, NewLimitedScanner(blocking, 25)), context.DeadlineExceeded, name)
 			assert.Less(t, time.Since(startedAt), 4*time.Second, name)
 			<-blocking.released
 		})

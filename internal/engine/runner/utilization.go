@@ -1,4 +1,4 @@
-package node
+package runner
 
 import (
 	"runtime"
@@ -15,19 +15,17 @@ type utilizationMeter struct {
 	utilization          float64
 }
 
-func getCPUTime() time.Duration {
+// GetCPUTime returns the CPU time that the process has used.
+func GetCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It cannot fail with these arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// GetCPUTime implements replica.Host.
-func (*server) GetCPUTime() time.Duration { return getCPUTime() }
-
 // getUtilization returns a moving average of the last few windows.
 func (m *utilizationMeter) getUtilization(now time.Duration) float64 {
 	if window := now - m.windowStart; window >= utilizationWindow {
-		cpuTime := getCPUTime()
+		cpuTime := GetCPUTime()
 		utilization := max(float64(cpuTime-m.cpuTime)/float64(runtime.GOMAXPROCS(0)), float64(m.engineTime)) / float64(window)
 		*m = utilizationMeter{windowStart: now, cpuTime: cpuTime, utilization: (m.utilization + min(utilization, 1)) / 2}
 	}

@@ -1,4 +1,4 @@
-package node
+package runner
 
 import (
 	"runtime"
@@ -15,9 +15,9 @@ const wakeResolution = 50 * time.Microsecond
 // wakeLatency is about how late a timer wakes an idle virtual CPU. A batch polls the clock for that long instead.
 const wakeLatency = 200 * time.Microsecond
 
-// readDelayer repeats reads that wait only for the clock. They are the slowest few percent of a healthy node's reads,
+// ReadDelayer repeats reads that wait only for the clock. They are the slowest few percent of a healthy node's reads,
 // so a wait for the engine would set the p99.
-type readDelayer struct {
+type ReadDelayer struct {
 	mutex sync.Mutex
 	last  *readBatch // Nil once it has started.
 }
@@ -27,8 +27,9 @@ type readBatch struct {
 	reads  []func()
 }
 
-// delayRead calls read on another goroutine, at least delay after now.
-func (r *readDelayer) delayRead(now, delay time.Duration, read func()) {
+// DelayRead calls read on another goroutine, after at least delay.
+func (r *ReadDelayer) DelayRead(delay time.Duration, read func()) {
+	now := getTime()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if wakeAt := now + delay; r.last == nil || wakeAt > r.last.wakeAt || wakeAt < r.last.wakeAt-2*wakeResolution {
@@ -38,7 +39,7 @@ func (r *readDelayer) delayRead(now, delay time.Duration, read func()) {
 	r.last.reads = append(r.last.reads, read)
 }
 
-func (r *readDelayer) runBatch(batch *readBatch, deadline time.Time) {
+func (r *ReadDelayer) runBatch(batch *readBatch, deadline time.Time) {
 	if delay := time.Until(deadline) - wakeLatency; delay > 0 {
 		timer.Sleep(delay)
 	}

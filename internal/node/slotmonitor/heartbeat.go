@@ -1,7 +1,8 @@
-package node
+package slotmonitor
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -23,9 +24,26 @@ type publishedHeartbeat struct {
 	replaced chan struct{}
 }
 
-func (s *server) getHeartbeat() (slotmap.Heartbeat, <-chan struct{}) {
-	published := s.slotMap.heartbeat.Load()
+// NewHeartbeatRoute returns the admin route that streams this node's heartbeats.
+func (m *Monitor) NewHeartbeatRoute() admin.Route {
+	return admin.NewStreamRoute(heartbeatPath, heartbeatInterval, m.getHeartbeat)
+}
+
+func (m *Monitor) getHeartbeat() (slotmap.Heartbeat, <-chan struct{}) {
+	published := m.heartbeat.Load()
 	return published.Heartbeat, published.replaced
+}
+
+// publishHeartbeat does nothing unless heartbeat differs from the last, so that two nodes do not trigger each other.
+func (m *Monitor) publishHeartbeat(heartbeat slotmap.Heartbeat) {
+	previous := m.heartbeat.Load()
+	if previous != nil && previous.Health == heartbeat.Health && slices.Equal(previous.Claims, heartbeat.Claims) {
+		return
+	}
+	m.heartbeat.Store(&publishedHeartbeat{Heartbeat: heartbeat, replaced: make(chan struct{})})
+	if previous != nil {
+		close(previous.replaced)
+	}
 }
 
 // peerMonitor follows the heartbeats of another node of this site.
@@ -40,7 +58,7 @@ type peerMonitors map[topology.Node]*peerMonitor
 var heartbeatOfDownNode = &slotmap.Heartbeat{Health: slotmap.Down}
 
 // collectHeartbeats starts and stops monitors to match cluster, and returns their latest heartbeats.
-func (m peerMonitors) collectHeartbeats(ctx context.Context, s *server, cluster *topology.Cluster) map[topology.NodeID]*slotmap.Heartbeat {
+func (m peerMonitors) collectHeartbeats(ctx context.Context, options *Options, cluster *topology.Cluster) map[topology.NodeID]*slotmap.Heartbeat {
 	for node, monitor := range m {
 		if member := cluster.GetNode(node.ID); member == nil || *member != node {
 			monitor.cancel()
@@ -48,12 +66,12 @@ func (m peerMonitors) collectHeartbeats(ctx context.Context, s *server, cluster 
 		}
 	}
 	heartbeats := make(map[topology.NodeID]*slotmap.Heartbeat)
-	for _, id := range cluster.GetSiteNodes(s.self.Site) {
-		if node := cluster.GetNode(id); id != s.self.ID {
+	for _, id := range cluster.GetSiteNodes(options.Self.Site) {
+		if node := cluster.GetNode(id); id != options.Self.ID {
 			if m[*node] == nil {
 				monitorContext, cancel := context.WithCancel(ctx)
 				m[*node] = &peerMonitor{cancel: cancel}
-				go m[*node].followHeartbeats(monitorContext, admin.NewNodeClient(s.credentials, s.options.Config.DeploymentID, node))
+				go m[*node].followHeartbeats(monitorContext, options.NewClient(node))
 			}
 			heartbeats[id] = m[*node].latest.Load()
 		}

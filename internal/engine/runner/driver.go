@@ -1,4 +1,6 @@
-package node
+// Package runner runs engines in a real process: it serializes the calls into each engine, runs its timer, and
+// executes its blocking work on other goroutines. The simulator does the same in virtual time.
+package runner
 
 import (
 	"sync"
@@ -6,11 +8,9 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/timer"
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/callqueue"
 	"github.com/leasekv/leasekv/internal/engine/policy"
 	"github.com/leasekv/leasekv/internal/engine/replica"
-	"github.com/leasekv/leasekv/internal/network/transport"
 )
 
 const (
@@ -19,9 +19,9 @@ const (
 	maxBatchingDelay       = 4 * time.Millisecond
 )
 
-// driver serializes the calls into one engine, and runs its timer. Calls into a busy engine are queued, and their
+// Driver serializes the calls into one engine, and runs its timer. Calls into a busy engine are queued, and their
 // callers do not wait.
-type driver struct {
+type Driver struct {
 	engine         *replica.Engine
 	timer          *timer.Timer
 	maxQueuedBytes int // Of each priority.
@@ -48,9 +48,9 @@ type driver struct {
 	halted  chan struct{}
 }
 
-// newDriver returns a driver that queues its calls until start, since a new engine may already queue work.
-func newDriver(options *replica.Options) *driver {
-	d := &driver{
+// NewDriver returns a driver that queues its calls until Start, since a new engine may already queue work.
+func NewDriver(options *replica.Options) *Driver {
+	d := &Driver{
 		maxQueuedBytes: int(options.MemoryBytes / 64), isOnlyShard: options.Shard.Count == 1,
 		isBusy: true, handOff: make(chan struct{}, 1), halted: make(chan struct{}),
 	}
@@ -58,20 +58,28 @@ func newDriver(options *replica.Options) *driver {
 	return d
 }
 
-func (d *driver) attachEngine(engine *replica.Engine) (err error) {
+// AttachEngine must precede Start.
+func (d *Driver) AttachEngine(engine *replica.Engine) (err error) {
 	d.engine = engine
 	d.timer, err = timer.New()
 	return err
 }
 
-func (d *driver) start() {
+// GetEngine is for the methods of the engine that are safe for concurrent use.
+func (d *Driver) GetEngine() *replica.Engine { return d.engine }
+
+// IsStopped reports whether Halt or AbortStart has been called.
+func (d *Driver) IsStopped() bool { return d.isStopped.Load() }
+
+// Start runs the timer and the queued calls.
+func (d *Driver) Start() {
 	go d.timer.RunUntilStopped(d.handleTimer)
 	go d.runQueuedCalls()
 	d.finishCall(getTime())
 }
 
-// abortStart replaces start and stop after an error.
-func (d *driver) abortStart() {
+// AbortStart replaces Start and Stop after an error.
+func (d *Driver) AbortStart() {
 	d.isStopped.Store(true)
 	d.tasks.Wait()
 	if d.timer != nil {
@@ -83,7 +91,7 @@ var processStartTime = time.Now()
 
 func getTime() time.Duration { return time.Since(processStartTime) }
 
-func (d *driver) handleTimer() {
+func (d *Driver) handleTimer() {
 	expiredAt := getTime()
 	d.submitCall(callqueue.Call{Priority: callqueue.LeasePriority, Run: func() {
 		if d.wakeAt == 0 || expiredAt < d.wakeAt {
@@ -107,39 +115,8 @@ const (
 	maxInlineMessageBytes = 4 << 10
 )
 
-// receiveMessage waits while the queue is full, or reports false if mayWait is clear. The caller then serves other peers too.
-func (d *driver) receiveMessage(from topology.NodeID, channel transport.Channel, payload []byte, mayWait bool) bool {
-	priority := callqueue.GetChannelPriority(channel)
-	d.mutex.Lock()
-	for d.calls.GetSize(priority) > d.maxQueuedBytes && !d.isStopped.Load() {
-		if !mayWait {
-			d.mutex.Unlock()
-			return false
-		}
-		d.hasProgress.Wait()
-	}
-	d.mutex.Unlock()
-	// A larger size would hold back no further message, but would take the room of commands.
-	size := min(len(payload), d.maxQueuedBytes+1)
-	call := callqueue.Call{Priority: priority, Size: size, Run: func() { d.engine.Receive(from, channel, payload) }}
-	d.submitCall(call, mayWait && d.isOnlyShard || len(payload) <= maxInlineMessageBytes && d.isMostlyIdle.Load())
-	return true
-}
-
-// hasCapacityForCommand leaves commands more room than messages, which wait instead of being refused.
-func (d *driver) hasCapacityForCommand() bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.calls.GetSize(callqueue.ClientPriority) < 4*d.maxQueuedBytes
-}
-
-// postCall runs call with exclusive access to the engine, now or later. It reports false after halt.
-func (d *driver) postCall(priority callqueue.Priority, size int, call func()) bool {
-	return d.submitCall(callqueue.Call{Run: call, Priority: priority, Size: size}, d.isOnlyShard)
-}
-
 // submitCall enters an idle engine on the caller's goroutine if allowsInline is set.
-func (d *driver) submitCall(call callqueue.Call, allowsInline bool) bool {
+func (d *Driver) submitCall(call callqueue.Call, allowsInline bool) bool {
 	call.QueuedAt = getTime()
 	d.mutex.Lock()
 	if d.isStopped.Load() {
@@ -166,32 +143,14 @@ const minPollerUtilization = 0.1
 
 // wakePoller makes an idle thread poll the network. The thread that returns from a blocking poll with one goroutine
 // wakes no other, so clients' reads would go unnoticed until this call ends.
-func (d *driver) wakePoller() {
+func (d *Driver) wakePoller() {
 	if d.utilization.utilization > minPollerUtilization {
 		go func() {}()
 	}
 }
 
-// callEngine runs call with exclusive access to the engine. It reports false, without running it, after halt.
-func (d *driver) callEngine(call func(*replica.Engine)) bool {
-	return d.awaitCall(callqueue.LeasePriority, func() { call(d.engine) })
-}
-
-func (d *driver) awaitCall(priority callqueue.Priority, call func()) bool {
-	var completion sync.WaitGroup
-	completion.Add(1)
-	isPosted := d.submitCall(callqueue.Call{Priority: priority, Run: func() {
-		call()
-		completion.Done()
-	}}, true)
-	if isPosted {
-		completion.Wait()
-	}
-	return isPosted
-}
-
 // finishCall releases the engine after a call on the caller's goroutine, which does no work for others.
-func (d *driver) finishCall(startedAt time.Duration) {
+func (d *Driver) finishCall(startedAt time.Duration) {
 	d.mutex.Lock()
 	isLast := d.calls.IsEmpty()
 	d.mutex.Unlock()
@@ -203,7 +162,7 @@ func (d *driver) finishCall(startedAt time.Duration) {
 	}
 }
 
-func (d *driver) runQueuedCalls() {
+func (d *Driver) runQueuedCalls() {
 	for {
 		select {
 		case <-d.handOff:
@@ -219,13 +178,13 @@ func (d *driver) runQueuedCalls() {
 
 // waitForBatch lets calls accumulate in a loaded shard whose queue has just been empty. Each of several shards would
 // otherwise send as many packets, and wake as often, as a whole node.
-func (d *driver) waitForBatch() {
+func (d *Driver) waitForBatch() {
 	if utilization := d.utilization.utilization; !d.isOnlyShard && utilization > minBatchingUtilization {
 		time.Sleep(d.drainedAt + time.Duration(utilization*float64(maxBatchingDelay)) - getTime())
 	}
 }
 
-func (d *driver) runBatch() (startedAt time.Duration) {
+func (d *Driver) runBatch() (startedAt time.Duration) {
 	startedAt = getTime()
 	d.mutex.Lock()
 	for now := startedAt; !d.calls.IsBatchComplete(now - startedAt); d.mutex.Lock() {
@@ -243,7 +202,7 @@ func (d *driver) runBatch() (startedAt time.Duration) {
 }
 
 // advanceEngine ends a batch of calls, and releases the engine unless more are queued.
-func (d *driver) advanceEngine(startedAt time.Duration) (isReleased bool) {
+func (d *Driver) advanceEngine(startedAt time.Duration) (isReleased bool) {
 	delay := d.engine.Advance()
 	now := getTime()
 	d.utilization.engineTime += now - startedAt
@@ -258,8 +217,8 @@ func (d *driver) advanceEngine(startedAt time.Duration) (isReleased bool) {
 	return !d.isBusy
 }
 
-// halt refuses further calls into the engine, and finishes the queued ones. It does not wait for the disk.
-func (d *driver) halt() {
+// Halt refuses further calls into the engine, and finishes the queued ones. It does not wait for the disk.
+func (d *Driver) Halt() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	wasStopped := d.isStopped.Swap(true)
@@ -271,8 +230,8 @@ func (d *driver) halt() {
 	}
 }
 
-// stop waits for the work that a halted engine has started.
-func (d *driver) stop() {
+// Stop waits for the work that a halted engine has started.
+func (d *Driver) Stop() {
 	d.tasks.Wait()
 	d.timer.Stop()
 	d.engine.Close()
