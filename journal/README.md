@@ -1,0 +1,101 @@
+# Design decisions
+
+Each entry has a problem, the options that were tried with their measurements, and the reason for the choice. Entries describe the code
+as it was when they were written; [docs/](../docs) describes it as it is. [bugs/](bugs) has the cause and the attempted fixes of each bug.
+
+## Protocol
+
+- [Choice of protocol](choice-of-protocol.md)
+- [Scheduled visibility](scheduled-visibility.md)
+- [The visibility grid and the check p99](visibility-grid.md)
+- [Postponed visibility](postponed-visibility.md)
+- [Who evaluates the release rule](release-by-every-voter.md)
+- [The time of a failover](failover.md)
+- [Paths that carry only some traffic](partial-paths.md)
+- [Input to Raft](raft-input.md)
+- [Mass expiry](mass-expiry.md)
+- [Renewals are evaluated at their arrival](renewal-arrival.md)
+
+## Clocks
+
+- [Measured clock sources](clock.md)
+- [A second witness for the wall clock](clock-witness.md)
+- [Steps, disputes and paused machines](clock-faults.md)
+- [Clocks outside a paused guest](machine-pauses.md)
+
+## Overload and slow machines
+
+- [Admission by transit delay](admission.md)
+- [Overload](overload.md)
+- [A slow machine must delay no other site](slow-machines.md)
+- [One client's traffic hurts only itself](client-isolation.md)
+- [Running out of capacity](capacity.md)
+- [One diagnosis](health.md)
+
+## Clients
+
+- [The Go client](go-client.md)
+- [Hiding a slow node from its own site](proxy.md)
+- [One deadline for each write](write-deadline.md)
+- [Resent and abandoned writes](request-identity.md)
+- [A debit happens once](once.md)
+- [SCAN, cluster clients and WATCH](scan.md)
+- [Why nodes do not refuse clients with old slot maps](slot-map-assumptions.md)
+
+## Recovery and membership
+
+- [Recovery that trusts no single disk](recovery.md)
+- [R6 as one state machine](restart.md)
+- [Four logs of five, and restores that no node can detect](log-quorum.md)
+- [Staging the snapshot that starts an epoch](staged-snapshots.md)
+- [Forced recovery in two phases](forced-recovery.md)
+- [Witness lease](witness-lease.md)
+- [Disagreeing voters](disagreeing-voters.md)
+- [The identity of data](data-identity.md)
+- [Membership changes](membership.md)
+
+## Users, settings and versions
+
+- [Credentials as files, with roles and polling reload](security.md)
+- [Revocation of certificates](certificate-revocation.md)
+- [Replicated users and settings](replicated-settings.md)
+- [Which nodes confirm the users](user-confirmation-quorums.md)
+- [One format change for recovery, rolling upgrades, backup and settings](format-plan.md)
+- [The minimum version](minimum-version.md)
+
+## Storage and data tools
+
+- [Storage engine](storage-engine.md)
+- [The store at the peak load](storage-at-peak.md)
+- [Copying all ranges to an empty node](large-copies.md)
+- [The change stream](change-stream.md)
+- [Backup, restore and import](backup.md)
+- [Ambiguous CSV](csv-import.md)
+
+## Network
+
+- [Transport: CPU per message](transport.md)
+- [Datagram windows, pauses and fairness](datagram-windows.md)
+- [Removed nodes, half-open connections, duplicates and DNS](connection-failures.md)
+
+## Speed and measurements
+
+- [The read path](read-path.md)
+- [CPU cost of the engine](engine-cost.md)
+- [Several engines in a node](shards.md)
+- [The load generator](load-generator.md)
+- [Emulated packets in flight](emulated-packets-in-flight.md)
+- [The peak](peak.md)
+- [Runs on separate machines](multi-machine.md)
+- [Runs on one machine against the earlier versions](one-machine-runs.md)
+- [Runs up to 5fa2a26](earlier-runs.md)
+- [What the bug fixes cost together](cost-of-fixes.md)
+
+## Testing and code structure
+
+- [Deterministic simulator](simulator.md)
+- [Fault testing with real processes](fault-testing.md)
+- [Disk faults and membership changes in the fault suite](disk-faults.md)
+- [An independent check of the recovery, membership and clock promises](promise-check.md)
+- [State of the known issues](known-issues.md)
+- [Open leads](open-leads.md)
