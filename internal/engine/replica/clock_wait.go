@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/policy"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/storage"
 )
@@ -26,7 +27,7 @@ func (e *Engine) GetClockWait(request *command.Request) (delay time.Duration, is
 		return 0, false
 	}
 	delay = time.Duration(v.Entries[index-v.StoredIndex-1].VisibleAt - now.Earliest)
-	return max(delay, 0), delay < maxVisibilityGrid/2
+	return max(delay, 0), delay < policy.MaxVisibilityGrid/2
 }
 
 // RepeatLocalRead returns the reply of ReadLocal after the delay of GetClockWait, or nil. It is safe for concurrent use.

@@ -354,7 +354,7 @@ func (e *Engine) flush() {
 		e.requestFlush()
 	}
 	if len(e.scheduler.batchedVoters) > 0 {
-		e.flushDueAt = min(e.flushDueAt, e.scheduler.nextBatchAt)
+		e.flushDueAt = min(e.flushDueAt, e.scheduler.visibility.GetNextBatchTime())
 	}
 	e.leases.acknowledger.isDue = e.takeFlushTime(&e.leases.acknowledger.flushDueAt, e.clock.now == e.lastTickAt)
 	for _, p := range e.peerList {

@@ -118,13 +118,13 @@ func (e *Engine) getSealLimit() int64 {
 // key waits for its expiration time. When many ranges share an expiration time it starts earlier, and spreads them over several ticks.
 func (e *Engine) proposeSeals() {
 	budget := e.tickBudget.seals
-	advance := e.scheduler.lead + e.scheduler.grid + e.timing.GetRenewalInterval()*time.Duration(2+len(e.maintenance.expiry.unsealedReplicas)/budget)
+	advance := e.scheduler.visibility.GetLead() + e.scheduler.visibility.GetGrid() + e.timing.GetRenewalInterval()*time.Duration(2+len(e.maintenance.expiry.unsealedReplicas)/budget)
 	getSealTime := func(advance time.Duration) int64 {
 		return min((time.Duration(e.clock.expiryTime.Latest) + advance).Milliseconds(), e.getSealLimit())
 	}
 	advance = e.options.PolicyOverride.ApplyToDuration(advance, 4*rangelog.SealLimit)
 	// Sealing half a lead beyond what is due bounds the rate of seals in a range whose keys expire continuously.
-	dueUntil, maxUntil := getSealTime(advance), getSealTime(advance+e.scheduler.lead/2)
+	dueUntil, maxUntil := getSealTime(advance), getSealTime(advance+e.scheduler.visibility.GetLead()/2)
 	var continued []*replica
 	e.maintenance.expiry.unsealedReplicas = slices.DeleteFunc(e.maintenance.expiry.unsealedReplicas, func(r *replica) bool {
 		if budget == 0 || r.expiry.unsealedExpirations[0] > dueUntil {

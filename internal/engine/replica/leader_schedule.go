@@ -8,6 +8,7 @@ import (
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/core/lease"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/policy"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/storage"
 )
@@ -35,60 +36,35 @@ type VisibilityPolicy struct {
 }
 
 const (
-	// maxVisibilityGrid is the step to which visibility times are rounded up. A read waits only within the clock
-	// bound of a step, so a longer one delays fewer reads. It adds half of its length to each write.
-	maxVisibilityGrid = 48 * time.Millisecond
-	recentKeyWindow   = time.Minute
+	recentKeyWindow = time.Minute
 	// maxAnswerableLead lets a write become visible before its timeout, however long the lease period is.
 	maxAnswerableLead = clientTimeout / 2
 )
 
-// scheduler chooses visibility times at a leader.
+// scheduler is the node-level state of scheduled visibility.
 type scheduler struct {
-	lead, grid time.Duration
-	// batchedVoters have proposals that wait for nextBatchAt. isBatchOpen is set in the flush that proposes them.
+	visibility policy.VisibilityScheduler
+	// batchedVoters have proposals that wait for the next batch. isBatchOpen is set in the flush that proposes them.
 	batchedVoters []*voter
-	nextBatchAt   clock.Instant
 	isBatchOpen   bool
 	// recentKeys has the keys written in this window and in the previous one.
 	recentKeys       [2]map[rangelog.KeyHash]struct{}
 	recentKeysWindow int64
 }
 
-// updateLead sets the lead to the highest that a holder has measured. Until most have, and just after a voter has failed,
-// it is at least that of a release by this node alone.
 func (e *Engine) updateLead() {
-	// If the voters disagree on a postponement, reads need the last promise too. That is this node's, which arrives up to
-	// one and a half round trips after the proposal. The minimum keeps that wait to a sixth of a round trip.
-	lead := e.grants.maxHolderRoundTrip * 4 / 3
-	var holderCount, measuredCount int
+	var reports policy.LeadReports
 	for _, p := range e.peerList {
-		s := p.voterStream
-		if s == nil || !s.isGranted || s.isLagging {
-			continue
-		}
-		if holderCount++; s.lead != 0 {
-			lead, measuredCount = max(lead, s.lead), measuredCount+1
-		}
-		if e.visibility.Load().LeadCoversExpiry {
-			lead = max(lead, e.leases.maxRoundTrip+s.grantDuration+e.grants.maxHolderRoundTrip/2+e.getBatchingDelay())
+		if s := p.voterStream; s != nil && s.isGranted && !s.isLagging {
+			reports.AddHolder(s.lead, s.grantDuration)
 		}
 	}
-	if 4*measuredCount <= 3*holderCount || e.isFailoverRecent() {
-		lead = max(lead, e.grants.maxHolderRoundTrip*3/2+e.getBatchingDelay())
-	}
-	if !e.visibility.Load().LeadCoversExpiry {
-		lead = min(lead+e.getOverloadLeadMargin(), e.timing.GetMaxLead())
-	}
-	// A batch is proposed half a flush interval before its lead begins.
-	e.scheduler.lead = max(min(lead, maxAnswerableLead)-e.flushInterval/2, 0) + time.Millisecond
-	for e.scheduler.grid = maxVisibilityGrid; e.scheduler.grid > time.Millisecond && e.scheduler.grid > e.scheduler.lead/2; {
-		e.scheduler.grid = (e.scheduler.grid / 2).Truncate(time.Millisecond)
-	}
+	e.scheduler.visibility.UpdateLead(reports, policy.LeadInputs{
+		MaxHolderRoundTrip: e.grants.maxHolderRoundTrip, MaxVoterRoundTrip: e.leases.maxRoundTrip, FlushInterval: e.flushInterval,
+		OverloadMargin: e.getOverloadLeadMargin(), MaxAnswerableLead: maxAnswerableLead,
+		CoversExpiry: e.visibility.Load().LeadCoversExpiry, IsFailoverRecent: e.isFailoverRecent(),
+	}, e.timing)
 }
-
-// getBatchingDelay returns the time for which an intent, its acknowledgement and its release may wait for a flush.
-func (e *Engine) getBatchingDelay() time.Duration { return 3 * e.flushInterval }
 
 func (e *Engine) maySchedule(request *command.Request) bool {
 	return !request.IsReadOnly && e.clock.wall.IsBounded() && len(e.cluster.Nodes) > 1 && !e.visibility.Load().hasUnscheduledKey(request.Keys)
@@ -98,22 +74,9 @@ func (p *VisibilityPolicy) hasUnscheduledKey(keys [][]byte) bool {
 	return p.Mode == ScheduleNone || p.IsUnscheduledKey != nil && slices.ContainsFunc(keys, p.IsUnscheduledKey)
 }
 
-// getNextVisibleAt returns the first step of the grid that is a lead ahead.
-func (e *Engine) getNextVisibleAt(lead time.Duration) int64 {
-	grid := int64(max(e.scheduler.grid, time.Millisecond))
-	return (e.clock.wall.Latest+int64(lead))/grid*grid + grid
-}
-
-// openBatch decides whether this flush proposes the scheduled writes. All writes of one step of the grid become visible
-// together, so they lose nothing by waiting for its last flush, and then share their messages and syncs.
+// openBatch decides whether this flush proposes the scheduled writes.
 func (e *Engine) openBatch() {
-	e.scheduler.isBatchOpen = true
-	if e.clock.wall.IsBounded() && e.scheduler.grid >= 2*e.flushInterval {
-		remaining := time.Duration(e.getNextVisibleAt(e.scheduler.lead)-e.clock.wall.Latest) - e.scheduler.lead
-		// A flush that is too late for its step proposes anyway, or late timers could hold the writes for ever.
-		isOverdue := len(e.scheduler.batchedVoters) > 0 && e.clock.now >= e.scheduler.nextBatchAt
-		e.scheduler.isBatchOpen, e.scheduler.nextBatchAt = isOverdue || remaining <= e.flushInterval*5/4, e.clock.now.Add(remaining-e.flushInterval/2)
-	}
+	e.scheduler.isBatchOpen = e.scheduler.visibility.OpenBatch(e.clock.now, e.clock.wall, e.flushInterval, len(e.scheduler.batchedVoters) > 0)
 	if e.scheduler.isBatchOpen {
 		for _, v := range e.scheduler.batchedVoters {
 			v.isBatched = false
@@ -142,7 +105,7 @@ func (v *voter) awaitBatch() bool {
 // bound on writes needs, so reads of these keys may wait a little. No release takes less than the longest round trip.
 func (v *voter) getBatchLead() time.Duration {
 	e := v.replica.engine
-	lead := e.scheduler.lead
+	lead := e.scheduler.visibility.GetLead()
 	for _, p := range v.proposals {
 		if v.isDelayedByElection(p) {
 			lead = min(lead, max(e.timing.GetFailoverBudget()-e.clock.now.Sub(p.startedAt), e.grants.maxHolderRoundTrip))
@@ -174,7 +137,7 @@ func (e *Engine) scheduleWrite(l *leader, request *command.Request, lead time.Du
 	if !e.maySchedule(request) || e.visibility.Load().Mode == ScheduleRecent && !e.recordRecentKeys(request.Keys) && !request.HasRelativeExpiry() {
 		return rangelog.Schedule{}
 	}
-	visibleAt := e.getNextVisibleAt(lead)
+	visibleAt := e.scheduler.visibility.GetNextVisibleAt(e.clock.wall, lead)
 	if l.lastVisibleAt < visibleAt+int64(e.timing.GetMaxLead()) {
 		visibleAt = max(visibleAt, l.lastVisibleAt)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/leasekv/leasekv/internal/core/lease"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/engine/policy"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
@@ -134,7 +135,7 @@ func (r *replica) getPostponeTime() clock.Instant {
 	}
 	proposedAt, delay := e.clock.now.Add(time.Duration(first.GetProposalTime()-e.clock.wall.Latest)), first.MaxWait-e.grants.maxHolderRoundTrip/2
 	if r.awaitsStalledHolder(position, proposedAt.Add(delay)) {
-		delay -= e.getBatchingDelay()
+		delay -= policy.GetBatchingDelay(e.flushInterval)
 	} else if r.leaderHint != nil && r.leaderHint.releaseDelay.GetEstimate() != 0 {
 		delay = min(max(delay, r.leaderHint.releaseDelay.GetEstimate()+overdueMargin), first.MaxWait)
 		if !isFailover { // The estimate may date from the leader's last failure.

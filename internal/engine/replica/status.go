@@ -49,7 +49,7 @@ func (e *Engine) buildStatus(replicas []*replica) status.Protocol {
 	result.CopyProgress = e.getCopyProgress()
 	e.addClockToStatus(&result)
 	if e.leadership.rangeCount > 0 && e.visibility.Load().Mode != ScheduleNone {
-		result.LeadMs = convertToMilliseconds(e.scheduler.lead)
+		result.LeadMs = convertToMilliseconds(e.scheduler.visibility.GetLead())
 	}
 	result.WaitedReadCount += e.repeatedReadCount.Load()
 	result.IsPausing = e.slowNode.isSlowVoter || e.isStarved()
