@@ -37,7 +37,7 @@ func TestDataThatFitsInCacheIsNeverReadFromFiles(t *testing.T) {
 	}
 	require.NotEmpty(t, store.coldSegments)
 	require.Zero(t, countFileReads())
-	require.Less(t, store.cache.head.Load(), uint64(len(store.cache.ring)+300<<10), "only a longer value needs a new item")
+	require.Less(t, store.cache.GetInsertedBytes(), uint64(300<<10), "only a longer value needs a new item")
 	fileSystem.FileSystem = memory.Clone()
 	store = openPacedStore(t, options)
 	require.Equal(t, []int{len(values), 0}, []int{countFileReads(), countFileReads()})
@@ -77,5 +77,5 @@ func TestHitsRaceWithChangesOfItems(t *testing.T) {
 	isDone.Store(true)
 	require.NoError(t, group.Wait())
 	require.Zero(t, remainingSharedBytes)
-	require.EqualValues(t, cacheBytes, store.cache.usableBytes.Load())
+	require.EqualValues(t, cacheBytes, store.cache.GetUsableBytes())
 }

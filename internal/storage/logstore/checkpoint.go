@@ -3,13 +3,14 @@ package logstore
 import (
 	"errors"
 	"fmt"
-	"math/bits"
 	"os"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore/index"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 // A checkpoint is a start record, the owner and the manifest, then an update header and the pages of each range, then
@@ -33,7 +34,7 @@ func (s *Store) getCheckpointInterval() int64 {
 	return max(2*s.options.minSegmentBytes, checkpointBytes, min(8*checkpointBytes, s.liveBytes/8), s.getRecentBytes()/8)
 }
 
-func (s *Store) getCheckpointBytes() int64 { return s.entryCount*entryBytes + s.metadataBytes }
+func (s *Store) getCheckpointBytes() int64 { return s.entryCount*index.EntryBytes + s.metadataBytes }
 
 // countSealedBytes returns the size of the sealed log segments from firstNumber on. It requires writeMutex.
 func (s *Store) countSealedBytes(firstNumber uint64) int64 {
@@ -114,7 +115,7 @@ func (s *Store) writeCheckpoint(firstReplayedNumber uint64) error {
 	}
 	defer file.Close()
 	writer := pacedWriter{file: file, buffer: s.checkpointBuffer[:0], yielder: &s.checkpointYielder}
-	writer.buffer = appendIntegerRecord(writer.buffer, checkpointStartKind, formatVersion, s.hashKey[0], s.hashKey[1], firstReplayedNumber)
+	writer.buffer = record.AppendIntegerRecord(writer.buffer, record.CheckpointStartKind, record.FormatVersion, s.hashKey[0], s.hashKey[1], firstReplayedNumber)
 	s.purgeMutex.Lock() // Replay does not repeat a purge that was logged before firstReplayedNumber, so that must end first.
 	writer.buffer, err = s.appendManifest(s.appendOwner(writer.buffer))
 	s.purgeMutex.Unlock()
@@ -129,7 +130,7 @@ func (s *Store) writeCheckpoint(firstReplayedNumber uint64) error {
 	s.writeMutex.Lock()
 	endAddress := s.getEndAddress()
 	s.writeMutex.Unlock()
-	writer.buffer = appendIntegerRecord(writer.buffer, checkpointEndKind, uint64(endAddress), checkpointRevision)
+	writer.buffer = record.AppendIntegerRecord(writer.buffer, record.CheckpointEndKind, uint64(endAddress), checkpointRevision)
 	// The directory is synced so that no deleted segment, which the manifest omits, returns after a power loss.
 	if err := errors.Join(writer.flushBuffer(), s.syncLog(), s.fileSystem.SyncDirectory(s.directory)); err != nil {
 		return err
@@ -154,15 +155,15 @@ func (s *Store) writeCheckpoint(firstReplayedNumber uint64) error {
 }
 
 func (s *Store) writeRange(writer *pacedWriter, rangeID topology.RangeID) error {
-	index := s.getRange(rangeID)
-	if index == nil {
+	storedRange := s.getRange(rangeID)
+	if storedRange == nil {
 		return nil
 	}
 	s.writeMutex.Lock()
-	header := updateHeader{rangeID: rangeID, tombstoneFloor: index.tombstoneFloor.Load(), state: index.state}
+	header := record.UpdateHeader{RangeID: rangeID, TombstoneFloor: storedRange.tombstoneFloor.Load(), State: storedRange.state}
 	s.writeMutex.Unlock()
-	writer.buffer = header.appendTo(writer.buffer)
-	for _, current := range index.iteratePages(0) {
+	writer.buffer = header.AppendTo(writer.buffer)
+	for _, current := range storedRange.table.IteratePages(0) {
 		start := len(writer.buffer)
 		buffer := appendPage(writer.buffer, rangeID, current)
 		writer.yielder.addWork(len(buffer) - start)
@@ -180,19 +181,19 @@ func (s *Store) writeRange(writer *pacedWriter, rangeID topology.RangeID) error 
 }
 
 // appendPage appends several records if keys that share a prefix of their hash have enlarged the page beyond one.
-func appendPage(buffer []byte, rangeID topology.RangeID, source *page) []byte {
+func appendPage(buffer []byte, rangeID topology.RangeID, source *index.Page) []byte {
 	start := len(buffer)
-	buffer = append(beginRecord(buffer, pageKind, rangeID), continuedPageDepth)
-	for e := range source.iterateEntries() {
-		if len(buffer)-start+entryBytes > maxUpdateBytes {
-			finishRecord(buffer[start:])
+	buffer = append(record.BeginRecord(buffer, record.PageKind, rangeID), continuedPageDepth)
+	for e := range source.IterateEntries() {
+		if len(buffer)-start+index.EntryBytes > record.MaxUpdateBytes {
+			record.FinishRecord(buffer[start:])
 			start = len(buffer)
-			buffer = append(beginRecord(buffer, pageKind, rangeID), continuedPageDepth)
+			buffer = append(record.BeginRecord(buffer, record.PageKind, rangeID), continuedPageDepth)
 		}
-		buffer = appendEntry(buffer, &e)
+		buffer = index.AppendEntry(buffer, &e)
 	}
-	buffer[start+recordHeaderBytes] = source.depth
-	finishRecord(buffer[start:])
+	buffer[start+record.HeaderBytes] = source.Depth
+	record.FinishRecord(buffer[start:])
 	return buffer
 }
 
@@ -205,32 +206,32 @@ type checkpointHeader struct {
 	manifest                     manifest
 }
 
-func readCheckpointHeader(reader *recordReader) (header checkpointHeader, _ error) {
-	next, err := reader.readRecord()
+func readCheckpointHeader(reader *record.Reader) (header checkpointHeader, _ error) {
+	next, err := reader.ReadRecord()
 	if err == nil {
-		err = next.decodeIntegers(checkpointStartKind, &header.version)
+		err = next.DecodeIntegers(record.CheckpointStartKind, &header.version)
 	}
 	if err != nil {
 		return header, err
 	}
-	if header.version < 1 || header.version > formatVersion {
-		return header, fmt.Errorf("the store's format version is %d, but this program supports 1 to %d", header.version, formatVersion)
+	if header.version < 1 || header.version > record.FormatVersion {
+		return header, fmt.Errorf("the store's format version is %d, but this program supports 1 to %d", header.version, record.FormatVersion)
 	}
-	err = next.decodeIntegers(checkpointStartKind, &header.version, &header.hashKey[0], &header.hashKey[1], &header.firstReplayedNumber)
+	err = next.DecodeIntegers(record.CheckpointStartKind, &header.version, &header.hashKey[0], &header.hashKey[1], &header.firstReplayedNumber)
 	if err != nil || header.version == 1 {
 		return header, err
 	}
-	next, err = reader.readRecord()
+	next, err = reader.ReadRecord()
 	if err != nil {
 		return header, err
 	}
-	if !next.isOwner() {
-		return header, next.newFormatError("an owner")
+	if !next.IsOwner() {
+		return header, next.NewFormatError("an owner")
 	}
-	header.owner = storage.DecodeOwner(next.getBody())
-	next, err = reader.readRecord()
+	header.owner = storage.DecodeOwner(next.GetBody())
+	next, err = reader.ReadRecord()
 	if err == nil {
-		header.manifest, err = next.decodeManifest()
+		header.manifest, err = decodeManifest(next)
 	}
 	return header, err
 }
@@ -242,81 +243,74 @@ func (s *Store) loadCheckpoint() (header checkpointHeader, endAddress uint64, _ 
 		return header, 0, err
 	}
 	defer file.Close()
-	reader := recordReader{file: file}
-	if reader.maxRecordBytes, err = file.GetSize(); err != nil { // Earlier releases wrote a page of any size as one record.
+	reader := record.Reader{File: file}
+	if reader.MaxRecordBytes, err = file.GetSize(); err != nil { // Earlier releases wrote a page of any size as one record.
 		return header, 0, err
 	}
 	header, err = readCheckpointHeader(&reader)
 	s.hashKey, s.firstReplayedNumber = header.hashKey, header.firstReplayedNumber
 	for err == nil {
-		var next record
-		next, err = reader.readRecord()
-		if err == nil && next.getKind() == checkpointEndKind {
-			err = next.decodeIntegers(checkpointEndKind, &endAddress)
-			_ = next.decodeIntegers(checkpointEndKind, &endAddress, &header.revision) // It is optional.
+		var next record.Record
+		next, err = reader.ReadRecord()
+		if err == nil && next.GetKind() == record.CheckpointEndKind {
+			err = next.DecodeIntegers(record.CheckpointEndKind, &endAddress)
+			_ = next.DecodeIntegers(record.CheckpointEndKind, &endAddress, &header.revision) // It is optional.
 			break
 		} else if err == nil {
 			err = s.loadRange(next, &reader)
 		}
 	}
 	if err != nil {
-		return header, 0, fmt.Errorf("%s near offset %d: %w", s.options.getCheckpointName(), reader.offset, err)
+		return header, 0, fmt.Errorf("%s near offset %d: %w", s.options.getCheckpointName(), reader.Offset, err)
 	}
 	file.Advise(disk.Evict, 0, 0)
 	return header, endAddress, nil
 }
 
-func (s *Store) loadRange(first record, reader *recordReader) error {
-	header, err := first.decodeUpdate()
+func (s *Store) loadRange(first record.Record, reader *record.Reader) error {
+	header, err := first.DecodeUpdate()
 	if err != nil {
 		return err
 	}
 	s.applyHeader(&header)
-	index := s.getOrCreateRange(header.rangeID)
-	var pages []*page
+	storedRange := s.getOrCreateRange(header.RangeID)
+	var pages []*index.Page
 	var depth uint8
-	for hash := uint64(0); hash != 0 || len(pages) == 0; hash = getNextPageHash(hash, pages[len(pages)-1].depth) {
-		loaded, err := s.loadPage(reader, index, hash)
+	for hash := uint64(0); hash != 0 || len(pages) == 0; hash = index.GetNextPageHash(hash, pages[len(pages)-1].Depth) {
+		loaded, err := s.loadPage(reader, storedRange, hash)
 		if err != nil {
 			return err
 		}
-		pages, depth = append(pages, loaded), max(depth, loaded.depth)
-		lowerExpiry(&index.earliestExpiry, loaded.earliestExpiry.Load())
+		pages, depth = append(pages, loaded), max(depth, loaded.Depth)
 	}
-	if depth > getMaxDepth(len(pages)) {
-		return fmt.Errorf("%w: range %d has %d pages with a depth of %d", storage.ErrCorrupt, header.rangeID, len(pages), depth)
+	if depth > index.GetMaxDepth(len(pages)) {
+		return fmt.Errorf("%w: range %d has %d pages with a depth of %d", storage.ErrCorrupt, header.RangeID, len(pages), depth)
 	}
-	index.setPages(pages)
+	storedRange.table.SetPages(pages)
 	return nil
 }
 
 // loadPage reads the page that starts at hash.
-func (s *Store) loadPage(reader *recordReader, index *rangeIndex, hash uint64) (*page, error) {
+func (s *Store) loadPage(reader *record.Reader, storedRange *rangeIndex, hash uint64) (*index.Page, error) {
 	for s.entryBuffer = s.entryBuffer[:0]; ; {
-		next, err := reader.readRecord()
+		next, err := reader.ReadRecord()
 		if err != nil {
 			return nil, err
 		}
-		body := next.getBody()
-		if next.getKind() != pageKind || len(body)%entryBytes != 1 || body[0] != continuedPageDepth && (body[0] > maxDepth || hash<<body[0] != 0) {
-			return nil, next.newFormatError("the next page")
+		body := next.GetBody()
+		if next.GetKind() != record.PageKind || len(body)%index.EntryBytes != 1 || body[0] != continuedPageDepth && (body[0] > index.MaxDepth || hash<<body[0] != 0) {
+			return nil, next.NewFormatError("the next page")
 		}
-		for encoded := body[1:]; len(encoded) > 0; encoded = encoded[entryBytes:] {
-			e, err := decodeEntry(encoded)
+		for encoded := body[1:]; len(encoded) > 0; encoded = encoded[index.EntryBytes:] {
+			e, err := index.DecodeEntry(encoded)
 			if err != nil {
 				return nil, err
 			}
-			s.accountRecord(index, 0, location(e.location), e.version)
+			s.accountRecord(storedRange, 0, record.Location(e.Location), e.Version)
 			s.entryBuffer = append(s.entryBuffer, e)
 		}
 		if body[0] != continuedPageDepth {
-			return newPage(body[0], s.entryBuffer), nil
+			return index.NewPage(body[0], s.entryBuffer), nil
 		}
 	}
-}
-
-// getMaxDepth bounds the directory of pageCount pages, which keeps a malformed depth from exhausting memory.
-func getMaxDepth(pageCount int) uint8 {
-	const maxDepthExcess = 14
-	return uint8(min(bits.Len(uint(pageCount))+maxDepthExcess, maxDepth))
 }

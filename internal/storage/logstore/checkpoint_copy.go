@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 // checkpointCopyName is a copy of the checkpoint, for Salvage. The segments cannot replace it: collection deletes
@@ -53,7 +54,7 @@ func (s *Store) copyCheckpointIfDue() error {
 		return err
 	}
 	err := s.copyCheckpoint(original.size)
-	if errors.Is(err, errInvalidRecord) {
+	if errors.Is(err, record.ErrInvalidRecord) {
 		slog.Error("replacing a damaged checkpoint; check the disk", "path", s.getPath(checkpointName))
 		s.writeMutex.Lock()
 		err = s.excludeFromReplay(s.getActiveSegment())
@@ -76,17 +77,17 @@ func (s *Store) copyCheckpoint(size int64) error {
 		return err
 	}
 	defer target.Close()
-	reader := recordReader{file: source, maxRecordBytes: size, chunkBytes: yieldBytes}
+	reader := record.Reader{File: source, MaxRecordBytes: size, ChunkBytes: yieldBytes}
 	writer := pacedWriter{file: target, buffer: s.checkpointBuffer[:0], yielder: &s.checkpointYielder}
-	for reader.offset < size {
-		next, err := reader.readRecord()
+	for reader.Offset < size {
+		next, err := reader.ReadRecord()
 		if err != nil {
 			return err
 		}
-		if writer.buffer = append(writer.buffer, next...); len(writer.buffer) < writebackBytes && reader.offset < size {
+		if writer.buffer = append(writer.buffer, next...); len(writer.buffer) < writebackBytes && reader.Offset < size {
 			continue
 		}
-		if reader.offset < size && (s.isClosing() || s.isCheckpointDue()) {
+		if reader.Offset < size && (s.isClosing() || s.isCheckpointDue()) {
 			return nil
 		}
 		if err := writer.flushBuffer(); err != nil {

@@ -10,12 +10,14 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/logstore/index"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 const (
 	// maxVictimLivePercent excludes segments that are not worth copying.
 	maxVictimLivePercent = 85
-	stepBytes            = 2 * readChunkBytes
+	stepBytes            = 2 * record.ReadChunkBytes
 	// maxMoveCount bounds the memory of unpublished moves, and moveBatchCount the time for which they hold writeMutex.
 	maxMoveCount   = 1 << 15
 	moveBatchCount = 1 << 8
@@ -37,7 +39,7 @@ type collector struct {
 	mutex     sync.Mutex
 	victim    *segment // Nil between segments.
 	isScanned bool     // The reader has reached the end of the victim's valid records.
-	reader    recordReader
+	reader    record.Reader
 	output    *segment // The cold segment that is being filled, or nil.
 	// isOutputListed is set once the directory entry of output is durable.
 	isOutputListed bool
@@ -50,13 +52,13 @@ type collector struct {
 // move is a record of the victim that was live when it was copied.
 type move struct {
 	indexKey
-	source, target location
+	source, target record.Location
 }
 
 // candidate is a record of the victim whose entry has not been looked up yet. encoded refers to the reader's buffer.
 type candidate struct {
 	move
-	encoded record
+	encoded record.Record
 }
 
 // collectGarbage runs steps until there is no victim or the store closes.
@@ -123,13 +125,13 @@ func (s *Store) runCollectionStep() (hasVictim bool, err error) {
 		if c.victim = s.chooseVictim(); c.victim == nil {
 			return false, nil
 		}
-		c.reader.resetTo(s.newSequentialReader(c.victim, &c.yielder))
+		c.reader.ResetTo(s.newSequentialReader(c.victim, &c.yielder))
 		c.isScanned = false
 	}
 	switch {
 	case s.getLiveBytes(c.victim) == 0:
 		c.isScanned = true
-	case !s.hasSpace(stepBytes + maxWriteBytes):
+	case !s.hasSpace(stepBytes + record.MaxWriteBytes):
 		return false, nil
 	default:
 		err = s.copyLiveRecords()
@@ -160,7 +162,7 @@ func (s *Store) deleteVictim() error {
 	c := &s.collector
 	// A crash may have torn the end of a cold segment, but then the index refers to nothing after it.
 	if s.getLiveBytes(c.victim) > 0 {
-		return c.victim.wrapError(c.reader.offset, errInvalidRecord)
+		return c.victim.wrapError(c.reader.Offset, record.ErrInvalidRecord)
 	}
 	if err := s.syncLog(); err != nil { // Whatever has replaced the victim's records must outlast it.
 		return err
@@ -196,18 +198,18 @@ func (s *Store) copyLiveRecords() error {
 	}
 	c := &s.collector
 	c.buffer = c.buffer[:0]
-	for endOffset := c.reader.offset + min(stepBytes, s.options.minSegmentBytes/2); c.reader.offset < endOffset && !c.isScanned; {
-		offset := c.reader.offset
-		next, err := c.reader.readRecord()
-		if errors.Is(err, errInvalidRecord) {
+	for endOffset := c.reader.Offset + min(stepBytes, s.options.minSegmentBytes/2); c.reader.Offset < endOffset && !c.isScanned; {
+		offset := c.reader.Offset
+		next, err := c.reader.ReadRecord()
+		if errors.Is(err, record.ErrInvalidRecord) {
 			c.isScanned, err = !s.skipInvalidRecord(), nil
-		} else if err == nil && next.isWrite() {
+		} else if err == nil && next.IsWrite() {
 			err = s.addCandidate(next, offset)
 		}
 		if err != nil {
 			return c.victim.wrapError(offset, err)
 		}
-		if len(c.candidates) == PrefetchKeyCount || !c.reader.hasBufferedRecord() {
+		if len(c.candidates) == PrefetchKeyCount || !c.reader.HasBufferedRecord() {
 			s.copyLiveCandidates()
 		}
 	}
@@ -223,13 +225,13 @@ func (s *Store) copyLiveRecords() error {
 	return c.output.writeback.advanceTo(c.output.file, alignToUnit(c.output.size))
 }
 
-func (s *Store) addCandidate(encoded record, offset int64) error {
+func (s *Store) addCandidate(encoded record.Record, offset int64) error {
 	c := &s.collector
 	var write storage.Write
-	if err := encoded.decodeWrite(&write); err != nil {
+	if err := encoded.DecodeWrite(&write); err != nil {
 		return err
 	}
-	key, source := indexKey{encoded.getRangeID(), s.getFingerprint(write.Key)}, newLocation(c.victim.segmentIndex, offset, len(encoded), write.Exists)
+	key, source := indexKey{encoded.GetRangeID(), s.getFingerprint(write.Key)}, record.NewLocation(c.victim.segmentIndex, offset, len(encoded), write.Exists)
 	c.candidates = append(c.candidates, candidate{move{indexKey: key, source: source}, encoded})
 	return nil
 }
@@ -239,7 +241,7 @@ func (s *Store) copyLiveCandidates() {
 	s.prefetchEntries(len(c.candidates), func(index int) indexKey { return c.candidates[index].indexKey })
 	for _, next := range c.candidates {
 		if s.findMovedEntry(&next.move) != nil {
-			next.target = newLocation(c.output.segmentIndex, c.output.size+int64(len(c.buffer)), len(next.encoded), !next.source.isTombstone())
+			next.target = record.NewLocation(c.output.segmentIndex, c.output.size+int64(len(c.buffer)), len(next.encoded), !next.source.IsTombstone())
 			c.moves, c.buffer = append(c.moves, next.move), append(c.buffer, next.encoded...)
 		}
 	}
@@ -247,8 +249,8 @@ func (s *Store) copyLiveCandidates() {
 }
 
 // findMovedEntry returns nil unless the index still refers to the source of the move.
-func (s *Store) findMovedEntry(pending *move) *entry {
-	if found := s.findEntry(pending.indexKey); found != nil && found.getLocation() == pending.source {
+func (s *Store) findMovedEntry(pending *move) *index.Entry {
+	if found := s.findEntry(pending.indexKey); found != nil && found.GetLocation() == pending.source {
 		return found
 	}
 	return nil
@@ -279,28 +281,28 @@ func (s *Store) applyMoves(moves []move) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	buffer, err := s.prepareAppend()
-	var header updateHeader
-	buffer = header.appendTo(buffer)
-	for index := range moves {
-		if index%PrefetchKeyCount == 0 {
-			s.prefetchEntries(len(moves)-index, func(distance int) indexKey { return moves[index+distance].indexKey })
+	var header record.UpdateHeader
+	buffer = header.AppendTo(buffer)
+	for moveIndex := range moves {
+		if moveIndex%PrefetchKeyCount == 0 {
+			s.prefetchEntries(len(moves)-moveIndex, func(distance int) indexKey { return moves[moveIndex+distance].indexKey })
 		}
-		pending := &moves[index]
+		pending := &moves[moveIndex]
 		found := s.findMovedEntry(pending)
 		if found == nil {
 			continue
 		}
-		s.getRange(pending.rangeID).preparePageChange(pending.key.hash)
+		s.getRange(pending.rangeID).preparePageChange(pending.key.Hash)
 		// Readers may use the copy at once, and a checkpoint that has it is not published unless the write succeeds.
-		atomic.StoreUint64(&found.location, uint64(pending.target))
-		s.cache.moveRecord(pending.key, s.identifyRecord(pending.source), s.identifyRecord(pending.target).address)
-		s.segmentLiveBytes[pending.source.getSegmentIndex()] -= int64(pending.source.getSize())
-		s.segmentLiveBytes[pending.target.getSegmentIndex()] += int64(pending.source.getSize())
-		buffer = appendMove(buffer, pending.rangeID, found)
-		header.writeCount++
+		atomic.StoreUint64(&found.Location, uint64(pending.target))
+		s.cache.MoveRecord(pending.key, s.identifyRecord(pending.source), s.identifyRecord(pending.target).Address)
+		s.segmentLiveBytes[pending.source.GetSegmentIndex()] -= int64(pending.source.GetSize())
+		s.segmentLiveBytes[pending.target.GetSegmentIndex()] += int64(pending.source.GetSize())
+		buffer = index.AppendMove(buffer, pending.rangeID, found)
+		header.WriteCount++
 	}
 	if s.writeBuffer = buffer; err == nil {
-		header.appendTo(buffer[:0])
+		header.AppendTo(buffer[:0])
 		_, err = s.appendRecords(buffer)
 	}
 	return s.recordFailure("collect garbage", err) // Before the next Apply, since the log may end in a partial record.

@@ -16,6 +16,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore/index"
 	"github.com/leasekv/leasekv/internal/storage/storagetest"
 )
 
@@ -158,7 +159,7 @@ func TestCheckpointDuringUpdates(t *testing.T) {
 	t.Parallel()
 	h, w := newHarness(t, true), newWorkload(0)
 	filler := storage.Update{Range: 1}
-	for index := range 2 * writebackBytes / entryBytes {
+	for index := range 2 * writebackBytes / index.EntryBytes {
 		filler.Writes = append(filler.Writes, storage.Write{Key: fmt.Append(nil, "filler", index), Record: storage.Record{Version: 1}})
 	}
 	for range 3 {

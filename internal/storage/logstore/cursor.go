@@ -11,6 +11,8 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore/index"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 const (
@@ -29,19 +31,19 @@ const (
 type cursor struct {
 	store                        *Store
 	rangeID                      topology.RangeID
-	index                        *rangeIndex // Nil once every page is copied.
+	storedRange                  *rangeIndex // Nil once every page is copied.
 	afterVersion, tombstoneFloor uint64
 	// While index is set, Store.writeMutex guards uncopiedPages and locations.
-	uncopiedPages map[*page]struct{}
-	locations     []location       // Not returned yet.
-	segments      map[int]*segment // By slot.
+	uncopiedPages map[*index.Page]struct{}
+	locations     []record.Location // Not returned yet.
+	segments      map[int]*segment  // By segment index.
 	// repairedEntries has the entries of openedIndex that a repair has moved since, by their former addresses. Store.writeMutex guards it.
-	repairedEntries map[logAddress]entry
+	repairedEntries map[record.LogAddress]index.Entry
 	openedIndex     *rangeIndex
 
 	// buffer has the bytes from bufferStart to the end of the first bufferedCount locations.
 	buffer        []byte
-	bufferStart   location
+	bufferStart   record.Location
 	bufferedCount int
 	// The first prefetchedCount locations are buffered, or are covered by prefetchedReadCount prefetches.
 	prefetchedCount, prefetchedReadCount, prefetchCredit int
@@ -55,47 +57,47 @@ func (s *Store) OpenCursor(rangeID topology.RangeID, afterVersion uint64) (stora
 	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	c := &cursor{store: s, rangeID: rangeID, index: s.getRange(rangeID), afterVersion: afterVersion, yielder: s.newYielder()}
-	if c.index == nil {
+	c := &cursor{store: s, rangeID: rangeID, storedRange: s.getRange(rangeID), afterVersion: afterVersion, yielder: s.newYielder()}
+	if c.storedRange == nil {
 		return c, nil
 	}
-	c.tombstoneFloor, c.uncopiedPages = c.index.tombstoneFloor.Load(), map[*page]struct{}{}
-	for _, current := range c.index.iteratePages(0) {
+	c.tombstoneFloor, c.uncopiedPages = c.storedRange.tombstoneFloor.Load(), map[*index.Page]struct{}{}
+	for _, current := range c.storedRange.table.IteratePages(0) {
 		c.uncopiedPages[current] = struct{}{}
 	}
-	c.openedIndex, c.repairedEntries = c.index, map[logAddress]entry{}
+	c.openedIndex, c.repairedEntries = c.storedRange, map[record.LogAddress]index.Entry{}
 	c.segments = make(map[int]*segment, len(s.segments)+len(s.coldSegments))
 	for _, held := range slices.Concat(s.segments, s.coldSegments) {
 		held.referenceCount.Add(1)
 		c.segments[held.segmentIndex] = held
 	}
-	c.index.cursors, s.cursorOpenTimes[c] = append(c.index.cursors, c), time.Now()
+	c.storedRange.cursors, s.cursorOpenTimes[c] = append(c.storedRange.cursors, c), time.Now()
 	return c, nil
 }
 
 // preparePageChange precedes every change of an entry in place.
 func (r *rangeIndex) preparePageChange(hash uint64) {
 	for _, c := range r.cursors {
-		c.copyPage(r.getPage(hash))
+		c.copyPage(r.table.GetPage(hash))
 	}
 }
 
-func (c *cursor) copyPage(source *page) {
+func (c *cursor) copyPage(source *index.Page) {
 	if _, isUncopied := c.uncopiedPages[source]; !isUncopied {
 		return
 	}
 	delete(c.uncopiedPages, source)
-	for selected := range source.iterateEntries() {
-		if selected.version > c.afterVersion {
-			c.locations = append(c.locations, location(selected.location))
+	for selected := range source.IterateEntries() {
+		if selected.Version > c.afterVersion {
+			c.locations = append(c.locations, record.Location(selected.Location))
 		}
 	}
 }
 
 // detachFromIndex requires writeMutex.
 func (c *cursor) detachFromIndex() {
-	c.index.cursors = slices.DeleteFunc(c.index.cursors, func(other *cursor) bool { return other == c })
-	c.index, c.uncopiedPages = nil, nil
+	c.storedRange.cursors = slices.DeleteFunc(c.storedRange.cursors, func(other *cursor) bool { return other == c })
+	c.storedRange, c.uncopiedPages = nil, nil
 }
 
 // copyRemainingPages holds writeMutex for one page at a time. It then releases the segments that have no selected record.
@@ -110,9 +112,11 @@ func (c *cursor) copyRemainingPages() {
 	}
 	c.detachFromIndex()
 	mutex.Unlock()
-	slices.SortFunc(c.locations, func(left, right location) int { return cmp.Compare(left&^tombstoneBit, right&^tombstoneBit) })
+	slices.SortFunc(c.locations, func(left, right record.Location) int {
+		return cmp.Compare(left&^record.TombstoneBit, right&^record.TombstoneBit)
+	})
 	for segmentIndex := range c.segments {
-		if _, isUsed := slices.BinarySearchFunc(c.locations, segmentIndex, func(l location, segmentIndex int) int { return l.getSegmentIndex() - segmentIndex }); !isUsed {
+		if _, isUsed := slices.BinarySearchFunc(c.locations, segmentIndex, func(l record.Location, segmentIndex int) int { return l.GetSegmentIndex() - segmentIndex }); !isUsed {
 			c.releaseSegment(segmentIndex)
 		}
 	}
@@ -128,14 +132,14 @@ func (c *cursor) releaseSegment(segmentIndex int) {
 func (c *cursor) GetTombstoneFloor() uint64 { return c.tombstoneFloor }
 
 // selectRead returns how many of the sorted locations one read covers, which is at least one, and its length.
-func selectRead(locations []location) (recordCount int, length int64) {
+func selectRead(locations []record.Location) (recordCount int, length int64) {
 	first := locations[0]
 	for _, next := range locations {
-		distance := next.getOffset() - first.getOffset()
-		if recordCount > 0 && (next.getSegmentIndex() != first.getSegmentIndex() || distance > length+maxGapBytes || distance+int64(next.getSize()) > yieldBytes) {
+		distance := next.GetOffset() - first.GetOffset()
+		if recordCount > 0 && (next.GetSegmentIndex() != first.GetSegmentIndex() || distance > length+maxGapBytes || distance+int64(next.GetSize()) > yieldBytes) {
 			break
 		}
-		recordCount, length = recordCount+1, max(length, distance+int64(next.getSize()))
+		recordCount, length = recordCount+1, max(length, distance+int64(next.GetSize()))
 	}
 	return recordCount, length
 }
@@ -143,19 +147,19 @@ func selectRead(locations []location) (recordCount int, length int64) {
 // fillBuffer leaves the buffer short if the file is.
 func (c *cursor) fillBuffer() error {
 	first := c.locations[0]
-	if c.bufferStart != 0 && c.bufferStart.getSegmentIndex() != first.getSegmentIndex() {
-		c.releaseSegment(c.bufferStart.getSegmentIndex())
+	if c.bufferStart != 0 && c.bufferStart.GetSegmentIndex() != first.GetSegmentIndex() {
+		c.releaseSegment(c.bufferStart.GetSegmentIndex())
 	}
 	recordCount, length := selectRead(c.locations)
 	c.prefetchedCount, c.prefetchedReadCount = max(c.prefetchedCount, recordCount), max(c.prefetchedReadCount-1, 0)
 	for ; c.prefetchCredit > 0 && c.prefetchedReadCount < prefetchCount && c.prefetchedCount < len(c.locations); c.prefetchCredit-- {
 		next := c.locations[c.prefetchedCount]
 		nextCount, nextLength := selectRead(c.locations[c.prefetchedCount:])
-		c.segments[next.getSegmentIndex()].file.Advise(disk.Prefetch, next.getOffset(), nextLength)
+		c.segments[next.GetSegmentIndex()].file.Advise(disk.Prefetch, next.GetOffset(), nextLength)
 		c.prefetchedCount, c.prefetchedReadCount = c.prefetchedCount+nextCount, c.prefetchedReadCount+1
 	}
 	c.buffer = slices.Grow(c.buffer[:0], int(length))[:length]
-	readBytes, isMiss, err := readPolling(c.segments[first.getSegmentIndex()].file, c.buffer, first.getOffset(), c.store.options.ShouldYield)
+	readBytes, isMiss, err := readPolling(c.segments[first.GetSegmentIndex()].file, c.buffer, first.GetOffset(), c.store.options.ShouldYield)
 	if isMiss {
 		c.prefetchCredit = prefetchesPerMiss
 	}
@@ -166,7 +170,7 @@ func (c *cursor) fillBuffer() error {
 }
 
 func (c *cursor) Next() (write storage.Write, isValid bool, err error) {
-	if c.index != nil {
+	if c.storedRange != nil {
 		c.copyRemainingPages()
 	}
 	if len(c.locations) == 0 {
@@ -176,12 +180,12 @@ func (c *cursor) Next() (write storage.Write, isValid bool, err error) {
 		err = c.fillBuffer()
 	}
 	source := c.locations[0]
-	if start := int(source.getOffset() - c.bufferStart.getOffset()); err == nil && start+source.getSize() > len(c.buffer) {
-		err = errInvalidRecord
+	if start := int(source.GetOffset() - c.bufferStart.GetOffset()); err == nil && start+source.GetSize() > len(c.buffer) {
+		err = record.ErrInvalidRecord
 	} else if err == nil {
-		encoded := record(c.buffer[start:][:source.getSize()])
-		if err = encoded.verifyWrite(c.rangeID, source, &write); err != nil {
-			err = c.store.repairWrite(err, c.rangeID, c.segments[source.getSegmentIndex()], source, encoded, &write)
+		encoded := record.Record(c.buffer[start:][:source.GetSize()])
+		if err = encoded.VerifyWrite(c.rangeID, source, &write); err != nil {
+			err = c.store.repairWrite(err, c.rangeID, c.segments[source.GetSegmentIndex()], source, encoded, &write)
 		}
 		if err != nil && c.readRepairedWrite(source, encoded, &write) {
 			err = nil
@@ -191,32 +195,32 @@ func (c *cursor) Next() (write storage.Write, isValid bool, err error) {
 		return storage.Write{}, false, c.reportReadError(source, err)
 	}
 	c.locations, c.bufferedCount, c.prefetchedCount = c.locations[1:], c.bufferedCount-1, c.prefetchedCount-1
-	c.yielder.addWork(max(source.getSize(), minRecordWorkBytes))
+	c.yielder.addWork(max(source.GetSize(), minRecordWorkBytes))
 	return write, true, nil
 }
 
 // readRepairedWrite reads the record that has replaced the damaged one at source, unless its key has changed since.
-func (c *cursor) readRepairedWrite(source location, encoded record, write *storage.Write) bool {
+func (c *cursor) readRepairedWrite(source record.Location, encoded record.Record, write *storage.Write) bool {
 	s := c.store
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	repaired, isRepaired := c.repairedEntries[c.segments[source.getSegmentIndex()].getAddress(source.getOffset())]
+	repaired, isRepaired := c.repairedEntries[c.segments[source.GetSegmentIndex()].getAddress(source.GetOffset())]
 	if !isRepaired || s.getRange(c.rangeID) != c.openedIndex {
 		return false
 	}
-	current := c.openedIndex.findEntry(repaired.getFingerprint())
-	if current == nil || current.getVersion() != repaired.version {
+	current := c.openedIndex.table.FindEntry(repaired.GetFingerprint())
+	if current == nil || current.GetVersion() != repaired.Version {
 		return false
 	}
-	target := current.getLocation()
-	return target.getSize() == source.getSize() && s.readWrite(c.rangeID, s.segmentTable[target.getSegmentIndex()].Load(), target, encoded, write) == nil
+	target := current.GetLocation()
+	return target.GetSize() == source.GetSize() && s.readWrite(c.rangeID, s.segmentTable[target.GetSegmentIndex()].Load(), target, encoded, write) == nil
 }
 
 // reportReadError fails only the cursor if the damaged record has become garbage since the cursor was opened.
-func (c *cursor) reportReadError(source location, err error) error {
-	holder := c.segments[source.getSegmentIndex()]
-	err = holder.wrapError(source.getOffset(), err)
-	if live, _ := findNextEntry(c.store.iterateRangeEntries(c.rangeID), holder, source.getOffset()); errors.Is(err, errInvalidRecord) && location(live.location) != source {
+func (c *cursor) reportReadError(source record.Location, err error) error {
+	holder := c.segments[source.GetSegmentIndex()]
+	err = holder.wrapError(source.GetOffset(), err)
+	if live, _ := findNextEntry(c.store.iterateRangeEntries(c.rangeID), holder, source.GetOffset()); errors.Is(err, record.ErrInvalidRecord) && record.Location(live.Location) != source {
 		return errors.Join(storage.ErrCursorOutdated, err)
 	}
 	return c.store.recordFailure("read", err)
@@ -226,7 +230,7 @@ func (c *cursor) reportReadError(source location, err error) error {
 func (c *cursor) Close() {
 	c.store.workers.Go(func() {
 		c.store.writeMutex.Lock()
-		if c.index != nil {
+		if c.storedRange != nil {
 			c.detachFromIndex()
 		}
 		c.store.detectSlowCursor(time.Now())

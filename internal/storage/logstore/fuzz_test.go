@@ -13,13 +13,15 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore/index"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 // repairChecksums lets the fuzzer's input reach the decoders.
 func repairChecksums(data []byte) {
-	for len(data) >= recordHeaderBytes {
-		size := min(max(int(binary.LittleEndian.Uint32(data[4:])), recordHeaderBytes), len(data))
-		finishRecord(data[:size])
+	for len(data) >= record.HeaderBytes {
+		size := min(max(int(binary.LittleEndian.Uint32(data[4:])), record.HeaderBytes), len(data))
+		record.FinishRecord(data[:size])
 		data = data[size:]
 	}
 }
@@ -63,10 +65,10 @@ func FuzzOpen(f *testing.F) {
 
 func FuzzSearchRetainedStore(f *testing.F) {
 	write := storage.Write{Key: []byte("key"), Record: storage.Record{Version: 1, Exists: true}}
-	encoded := appendWrite(nil, 0, &write)
+	encoded := record.AppendWrite(nil, 0, &write)
 	id := RecordID{ScanPosition: storage.GetScanPosition(write.Key), Version: 1, Checksums: [2]uint32{binary.LittleEndian.Uint32(encoded)}}
-	listed := newEntry(fingerprint{hash: id.ScanPosition<<16 | 1}, &write, newLocation(0, 0, len(encoded), true))
-	f.Add(appendPage(nil, 0, newPage(0, []entry{listed})), encoded)
+	listed := newEntry(index.Fingerprint{Hash: id.ScanPosition<<16 | 1}, &write, record.NewLocation(0, 0, len(encoded), true))
+	f.Add(appendPage(nil, 0, index.NewPage(0, []index.Entry{listed})), encoded)
 	f.Fuzz(func(t *testing.T, checkpoint, records []byte) {
 		directory, checkpoint := t.TempDir(), append([]byte{}, checkpoint...)
 		repairChecksums(checkpoint)

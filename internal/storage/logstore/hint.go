@@ -11,15 +11,17 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore/index"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 // A hint file has the effect of a sealed and durable log segment on the index, so that replay need not read its values.
 // It is a cache: it is never synced, and replay reads the segment instead of a hint that is missing or does not match.
 const (
 	hintExtension   = "hint"
-	hintHeaderBytes = recordHeaderBytes + 16
+	hintHeaderBytes = record.HeaderBytes + 16
 	// A store whose mean record is smaller than minHintedRecordBytes gains too little from hints.
-	minHintedRecordBytes = 4 * (recordHeaderBytes + entryBytes)
+	minHintedRecordBytes = 4 * (record.HeaderBytes + index.EntryBytes)
 )
 
 func (g *segment) getHintName() string {
@@ -32,7 +34,7 @@ func (s *Store) writeHintsIfDue() error {
 	s.writeMutex.Lock()
 	isDue := s.getCheckpointInterval() > maxUnhintedBytes && s.liveBytes > s.entryCount*minHintedRecordBytes
 	s.writeMutex.Unlock()
-	if !isDue || !s.hasSpace(maxUpdateBytes) {
+	if !isDue || !s.hasSpace(record.MaxUpdateBytes) {
 		return nil
 	}
 	return s.writeHints()
@@ -41,7 +43,7 @@ func (s *Store) writeHintsIfDue() error {
 // writeHints has one caller at a time.
 func (s *Store) writeHints() error {
 	s.syncMutex.Lock()
-	syncedNumber := s.syncedAddress.getNumber()
+	syncedNumber := s.syncedAddress.GetNumber()
 	s.syncMutex.Unlock()
 	for !s.isClosing() {
 		s.writeMutex.Lock()
@@ -79,61 +81,61 @@ func (s *Store) writeHint(sealed *segment) error {
 }
 
 // buildHint returns nil if the hint exceeds the size of a record.
-func (s *Store) buildHint(sealed *segment) (record, error) {
+func (s *Store) buildHint(sealed *segment) (record.Record, error) {
 	sample, err := sampleSegment(sealed.file, sealed.size)
 	if err != nil {
 		return nil, err
 	}
-	hint := appendIntegers(beginRecord(make([]byte, 0, sealed.size/16), hintKind, 0), uint64(sample.size), sample.digest)
-	reader := recordReader{file: s.newSequentialReader(sealed, &s.hintYielder)}
-	if _, err := reader.readAfterOwner(); err != nil {
-		return nil, sealed.wrapError(reader.offset, err)
+	hint := record.AppendIntegers(record.BeginRecord(make([]byte, 0, sealed.size/16), record.HintKind, 0), uint64(sample.size), sample.digest)
+	reader := record.Reader{File: s.newSequentialReader(sealed, &s.hintYielder)}
+	if _, err := reader.ReadAfterOwner(); err != nil {
+		return nil, sealed.wrapError(reader.Offset, err)
 	}
-	if hint, err = s.appendIndexChanges(hint, sealed, &reader, sealed.size, maxUpdateBytes/2); err != nil || reader.offset < sealed.size {
+	if hint, err = s.appendIndexChanges(hint, sealed, &reader, sealed.size, record.MaxUpdateBytes/2); err != nil || reader.Offset < sealed.size {
 		return nil, err
 	}
-	finishRecord(hint)
+	record.FinishRecord(hint)
 	return hint, nil
 }
 
 // appendIndexChanges appends the effect of reader's batches, until it reaches endOffset or hint has maxBytes.
 // Of the headers that only set the applied position, it keeps the last one of each range.
-func (s *Store) appendIndexChanges(hint []byte, source *segment, reader *recordReader, endOffset int64, maxBytes int) ([]byte, error) {
+func (s *Store) appendIndexChanges(hint []byte, source *segment, reader *record.Reader, endOffset int64, maxBytes int) ([]byte, error) {
 	positions := map[topology.RangeID]storage.Position{}
 	var batch replayedBatch
-	for reader.offset < endOffset && len(hint) < maxBytes {
+	for reader.Offset < endOffset && len(hint) < maxBytes {
 		if err := s.readBatch(reader, source.segmentIndex, &batch); err != nil {
-			return nil, source.wrapError(reader.offset, err)
+			return nil, source.wrapError(reader.Offset, err)
 		}
 		for header, entries := range batch.iterateUpdates() {
-			if header.isClear {
-				delete(positions, header.rangeID)
+			if header.IsClear {
+				delete(positions, header.RangeID)
 			}
-			if header.state.Applied != (storage.Position{}) {
-				positions[header.rangeID] = header.state.Applied
+			if header.State.Applied != (storage.Position{}) {
+				positions[header.RangeID] = header.State.Applied
 			}
-			if header.isClear || header.tombstoneFloor != 0 || header.state.Metadata != nil {
-				hint = header.appendTo(hint)
+			if header.IsClear || header.TombstoneFloor != 0 || header.State.Metadata != nil {
+				hint = header.AppendTo(hint)
 			}
-			for index := range entries {
-				hint = appendMove(hint, entries[index].rangeID, &entries[index].entry)
+			for entryIndex := range entries {
+				hint = index.AppendMove(hint, entries[entryIndex].rangeID, &entries[entryIndex].Entry)
 			}
 		}
 	}
 	for _, rangeID := range slices.Sorted(maps.Keys(positions)) {
-		hint = (&updateHeader{rangeID: rangeID, state: storage.RangeState{Applied: positions[rangeID]}}).appendTo(hint)
+		hint = (&record.UpdateHeader{RangeID: rangeID, State: storage.RangeState{Applied: positions[rangeID]}}).AppendTo(hint)
 	}
 	return hint, nil
 }
 
 // readHint returns nil unless the segment has a valid hint.
-func (s *Store) readHint(replayed *segment) record {
-	content, err := disk.ReadPrefix(s.fileSystem, s.getPath(replayed.getHintName()), maxUpdateBytes)
-	if err != nil || !record(content).isValid() {
+func (s *Store) readHint(replayed *segment) record.Record {
+	content, err := disk.ReadPrefix(s.fileSystem, s.getPath(replayed.getHintName()), record.MaxUpdateBytes)
+	if err != nil || !record.Record(content).IsValid() {
 		return nil
 	}
 	var size, digest uint64
-	if record(content).decodeIntegers(hintKind, &size, &digest) != nil && record(content).decodeIntegers(legacyHintKind, &size, &digest) != nil {
+	if record.Record(content).DecodeIntegers(record.HintKind, &size, &digest) != nil && record.Record(content).DecodeIntegers(record.LegacyHintKind, &size, &digest) != nil {
 		return nil
 	}
 	if sample, err := sampleSegment(replayed.file, replayed.size); err != nil || sample != (segmentSample{int64(size), digest}) {
@@ -142,19 +144,19 @@ func (s *Store) readHint(replayed *segment) record {
 	return content
 }
 
-func (s *Store) applyHint(hint record, batch *replayedBatch) error {
-	batch.headers, batch.entries = append(batch.headers[:0], updateHeader{}), batch.entries[:0]
-	for reader := (recordReader{file: bytes.NewReader(hint), offset: hintHeaderBytes}); reader.offset < int64(len(hint)); {
-		next, err := reader.readRecord()
-		if err == nil && next.isMove() {
-			moved := rangeEntry{rangeID: next.getRangeID()}
-			moved.entry, err = decodeEntry(next.getBody())
+func (s *Store) applyHint(hint record.Record, batch *replayedBatch) error {
+	batch.headers, batch.entries = append(batch.headers[:0], record.UpdateHeader{}), batch.entries[:0]
+	for reader := (record.Reader{File: bytes.NewReader(hint), Offset: hintHeaderBytes}); reader.Offset < int64(len(hint)); {
+		next, err := reader.ReadRecord()
+		if err == nil && index.IsMoveRecord(next) {
+			moved := rangeEntry{rangeID: next.GetRangeID()}
+			moved.Entry, err = index.DecodeEntry(next.GetBody())
 			batch.entries = append(batch.entries, moved)
-			batch.headers[len(batch.headers)-1].writeCount++
+			batch.headers[len(batch.headers)-1].WriteCount++
 		} else if err == nil {
-			var header updateHeader
-			header, err = next.decodeUpdate()
-			header.writeCount = 0 // The moves of the omitted headers follow it too.
+			var header record.UpdateHeader
+			header, err = next.DecodeUpdate()
+			header.WriteCount = 0 // The moves of the omitted headers follow it too.
 			batch.headers = append(batch.headers, header)
 		}
 		if err != nil {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore/index"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 	"github.com/leasekv/leasekv/internal/storage/storagetest"
 )
 
@@ -28,15 +30,15 @@ func (h *harness) listHintPaths() (paths []string) {
 type rangeContent struct {
 	state          storage.RangeState
 	tombstoneFloor uint64
-	entries        map[entry]bool
+	entries        map[index.Entry]bool
 }
 
 func getRangeContents(store *Store) (contents []rangeContent) {
 	for rangeID := range store.getRangeLimit() {
-		index := store.getOrCreateRange(rangeID)
-		contents = append(contents, rangeContent{index.state, index.tombstoneFloor.Load(), map[entry]bool{}})
-		for _, current := range index.iteratePages(0) {
-			for stored := range current.iterateEntries() {
+		storedRange := store.getOrCreateRange(rangeID)
+		contents = append(contents, rangeContent{storedRange.state, storedRange.tombstoneFloor.Load(), map[index.Entry]bool{}})
+		for _, current := range storedRange.table.IteratePages(0) {
+			for stored := range current.IterateEntries() {
 				contents[rangeID].entries[stored] = true
 			}
 		}
@@ -54,7 +56,7 @@ func buildWrites(firstIndex, count int, record storage.Record) (writes []storage
 
 func TestHintLargerThanReadBufferKeepsMetadata(t *testing.T) {
 	h := newHarness(t, true)
-	writes := buildWrites(0, 2*readChunkBytes/entryBytes, storage.Record{Version: 1, Exists: true})
+	writes := buildWrites(0, 2*record.ReadChunkBytes/index.EntryBytes, storage.Record{Version: 1, Exists: true})
 	require.NoError(t, h.store.Apply([]storage.Update{{Metadata: []byte("metadata"), Writes: writes}, {}}))
 	require.NoError(t, errors.Join(h.store.Sync(), h.store.writeHints()))
 	require.Len(t, h.listHintPaths(), 1)
@@ -100,10 +102,10 @@ func TestStoreKeepsNoHintThatEarlierReleaseReplays(t *testing.T) {
 		path := h.store.getPath(sealed.getHintName())
 		hint, err := disk.ReadFile(h.fileSystem, path)
 		require.NoError(t, err)
-		require.NotEqualValues(t, releasedKind, record(hint).getKind())
+		require.NotEqualValues(t, releasedKind, record.Record(hint).GetKind())
 
-		beginRecord(hint[:0], releasedKind, 0) // As before an upgrade.
-		finishRecord(hint)
+		record.BeginRecord(hint[:0], releasedKind, 0) // As before an upgrade.
+		record.FinishRecord(hint)
 		if isSegmentDamaged { // Open then succeeds only if it replays the hint.
 			_, err = sealed.file.WriteAt([]byte("damage"), sealed.size/2)
 		}

@@ -11,6 +11,8 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/logstore/index"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 	"github.com/leasekv/leasekv/internal/storage/memory"
 	"github.com/leasekv/leasekv/internal/storage/storagetest"
 )
@@ -41,24 +43,24 @@ func (r *interleaving) interleaveSteps() {
 }
 
 func (r *interleaving) applyUpdate() error {
-	const keyCount = 3 * maxPageKeyCount
+	const keyCount = 3 * index.MaxPageKeyCount
 	r.version++
-	record := storage.Record{Version: uint64(r.version), Exists: r.random.IntN(2) == 0}
-	update := storage.Update{Range: topology.RangeID(r.random.IntN(2)), Clear: r.random.IntN(25) == 0, Applied: storage.Position{Index: record.Version}}
+	stored := storage.Record{Version: uint64(r.version), Exists: r.random.IntN(2) == 0}
+	update := storage.Update{Range: topology.RangeID(r.random.IntN(2)), Clear: r.random.IntN(25) == 0, Applied: storage.Position{Index: stored.Version}}
 	if r.random.IntN(12) == 0 { // As in a snapshot.
-		update.TombstoneFloor, record.Version = r.random.Uint64N(record.Version), 1+r.random.Uint64N(record.Version)
+		update.TombstoneFloor, stored.Version = r.random.Uint64N(stored.Version), 1+r.random.Uint64N(stored.Version)
 	}
-	if record.Exists {
-		record.Value = bytes.Repeat([]byte{byte(r.version)}, r.random.IntN(60))
+	if stored.Exists {
+		stored.Value = bytes.Repeat([]byte{byte(r.version)}, r.random.IntN(60))
 	}
 	if r.random.IntN(2) == 0 {
 		update.Metadata = fmt.Append(nil, "metadata ", r.version)
 	}
 	writeCount := r.random.IntN(2 * moveBatchCount)
 	if r.random.IntN(40) == 0 {
-		writeCount = readChunkBytes / entryBytes
+		writeCount = record.ReadChunkBytes / index.EntryBytes
 	}
-	update.Writes = buildWrites(r.random.IntN(keyCount), writeCount, record)
+	update.Writes = buildWrites(r.random.IntN(keyCount), writeCount, stored)
 	require.NoError(r.t, r.model.Apply([]storage.Update{update}))
 	return r.store.Apply([]storage.Update{update})
 }
@@ -67,8 +69,8 @@ func (r *interleaving) purgeAtomically() {
 	r.store.writeMutex.Lock()
 	defer r.store.writeMutex.Unlock()
 	rangeID := topology.RangeID(r.random.IntN(2))
-	if index := r.store.getRange(rangeID); index != nil {
-		require.NoError(r.t, r.store.purgeAtomically(rangeID, 1+r.random.Uint64N(index.state.Applied.Index)))
+	if storedRange := r.store.getRange(rangeID); storedRange != nil {
+		require.NoError(r.t, r.store.purgeAtomically(rangeID, 1+r.random.Uint64N(storedRange.state.Applied.Index)))
 	}
 }
 
@@ -117,7 +119,7 @@ func (r *interleaving) checkReplayedEntries() {
 	replayed := r.openOn(r.fileSystem.Clone(), nil)
 	for segmentIndex, liveBytes := range &replayed.segmentLiveBytes {
 		if liveBytes > r.store.segmentLiveBytes[segmentIndex] {
-			r.t.Fatalf("slot %d has %d live bytes after replay, and %d in memory", segmentIndex, liveBytes, r.store.segmentLiveBytes[segmentIndex])
+			r.t.Fatalf("segment index %d has %d live bytes after replay, and %d in memory", segmentIndex, liveBytes, r.store.segmentLiveBytes[segmentIndex])
 		}
 	}
 	require.NoError(r.t, replayed.Close())
@@ -130,7 +132,7 @@ type modelRecord struct {
 	exists  bool
 }
 
-// readRecords omits the tombstones up to tombstoneFloor, and closes the cursor.
+// readRecords omits the tombstones up to TombstoneFloor, and closes the cursor.
 func (r *interleaving) readRecords(opened storage.Cursor, tombstoneFloor uint64) map[string]modelRecord {
 	defer opened.Close()
 	records := map[string]modelRecord{}

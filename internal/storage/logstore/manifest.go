@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 const (
@@ -55,13 +56,13 @@ func (s *Store) appendManifest(buffer []byte) (_ []byte, err error) {
 	segments, active := slices.Concat(s.segments, s.coldSegments), s.getEndAddress()
 	s.writeMutex.Unlock()
 	start := len(buffer)
-	buffer = beginRecord(buffer, manifestKind, 0)
+	buffer = record.BeginRecord(buffer, record.ManifestKind, 0)
 	for _, listed := range segments {
 		if listed == s.collector.output {
 			continue
 		}
 		size := int64(active - listed.getAddress(0))
-		if listed.number != active.getNumber() {
+		if listed.number != active.GetNumber() {
 			size = listed.size // The segment is sealed.
 		}
 		if size == 0 || listed.sample.size != size {
@@ -70,21 +71,21 @@ func (s *Store) appendManifest(buffer []byte) (_ []byte, err error) {
 				return nil, err
 			}
 		}
-		buffer = appendIntegers(buffer, listed.number, uint64(size), listed.sample.digest)
+		buffer = record.AppendIntegers(buffer, listed.number, uint64(size), listed.sample.digest)
 	}
-	finishRecord(buffer[start:])
+	record.FinishRecord(buffer[start:])
 	return buffer, nil
 }
 
-func (r record) decodeManifest() (manifest, error) {
-	if r.getKind() != manifestKind || len(r.getBody())%manifestEntryBytes != 0 {
-		return nil, r.newFormatError("a manifest")
+func decodeManifest(r record.Record) (manifest, error) {
+	if r.GetKind() != record.ManifestKind || len(r.GetBody())%manifestEntryBytes != 0 {
+		return nil, r.NewFormatError("a manifest")
 	}
 	decoded, order := manifest{}, binary.LittleEndian
-	for encoded := range slices.Chunk(r.getBody(), manifestEntryBytes) {
+	for encoded := range slices.Chunk(r.GetBody(), manifestEntryBytes) {
 		number, size := order.Uint64(encoded), order.Uint64(encoded[8:])
-		if number >= 1<<(63-offsetBits) || size >= 1<<offsetBits {
-			return nil, r.newFormatError("a manifest with valid segment numbers and sizes")
+		if number >= 1<<(63-record.OffsetBits) || size >= 1<<record.OffsetBits {
+			return nil, r.NewFormatError("a manifest with valid segment numbers and sizes")
 		}
 		decoded[number] = segmentSample{size: int64(size), digest: order.Uint64(encoded[16:])}
 	}
@@ -110,12 +111,12 @@ func (s *Store) prepareSamples(listed manifest) error {
 	return nil
 }
 
-// findLiveEndOffsets returns the end of the last live record of each slot. A cold segment is durable up to there.
+// findLiveEndOffsets returns the end of the last live record of each segment index. A cold segment is durable up to there.
 func (s *Store) findLiveEndOffsets() []int64 {
-	endOffsets := make([]int64, maxSegmentCount)
+	endOffsets := make([]int64, record.MaxSegmentCount)
 	for next := range s.iterateAllEntries() {
-		live := location(next.location)
-		endOffsets[live.getSegmentIndex()] = max(endOffsets[live.getSegmentIndex()], live.getOffset()+int64(live.getSize()))
+		live := record.Location(next.Location)
+		endOffsets[live.GetSegmentIndex()] = max(endOffsets[live.GetSegmentIndex()], live.GetOffset()+int64(live.GetSize()))
 	}
 	return endOffsets
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 // restoreMetadata repairs the metadata that earlier releases damaged in the replay of a hint, and then wrote to a
@@ -14,8 +15,8 @@ import (
 func (s *Store) restoreMetadata() error {
 	invalidRanges := map[topology.RangeID]bool{}
 	for rangeID := range s.getRangeLimit() {
-		index := s.getRange(rangeID)
-		if index != nil && index.state.Applied.Index != 0 && s.options.ValidateState != nil && s.options.ValidateState(index.state) != nil {
+		storedRange := s.getRange(rangeID)
+		if storedRange != nil && storedRange.state.Applied.Index != 0 && s.options.ValidateState != nil && s.options.ValidateState(storedRange.state) != nil {
 			invalidRanges[rangeID] = true
 		}
 	}
@@ -37,7 +38,7 @@ func (s *Store) restoreMetadata() error {
 				updates = append(updates, storage.Update{Range: rangeID, Metadata: metadata})
 			}
 		}
-		expectedEnd = logAddress(previousEnd)
+		expectedEnd = record.LogAddress(previousEnd)
 	}
 	if len(updates) == 0 {
 		return nil
@@ -49,18 +50,18 @@ func (s *Store) restoreMetadata() error {
 // readLoggedMetadata returns the last metadata of each range in a log segment, and the end of the preceding segment.
 func readLoggedMetadata(scanned *segment) (logged map[topology.RangeID][]byte, previousEnd uint64, _ error) {
 	logged = map[topology.RangeID][]byte{}
-	reader := recordReader{file: &prefetchingReader{file: scanned.file, distance: stepBytes}}
-	next, err := reader.readAfterOwner()
+	reader := record.Reader{File: &prefetchingReader{file: scanned.file, distance: stepBytes}}
+	next, err := reader.ReadAfterOwner()
 	if err == nil {
-		err = next.decodeIntegers(segmentStartKind, &previousEnd)
+		err = next.DecodeIntegers(record.SegmentStartKind, &previousEnd)
 	}
-	for err == nil && reader.offset < scanned.size {
-		if next, err = reader.readRecord(); err == nil && next.getKind() == updateKind {
-			var header updateHeader
-			if header, err = next.decodeUpdate(); header.state.Metadata != nil {
-				logged[header.rangeID] = header.state.Metadata
+	for err == nil && reader.Offset < scanned.size {
+		if next, err = reader.ReadRecord(); err == nil && next.GetKind() == record.UpdateKind {
+			var header record.UpdateHeader
+			if header, err = next.DecodeUpdate(); header.State.Metadata != nil {
+				logged[header.RangeID] = header.State.Metadata
 			}
 		}
 	}
-	return logged, previousEnd, scanned.wrapError(reader.offset, err)
+	return logged, previousEnd, scanned.wrapError(reader.Offset, err)
 }

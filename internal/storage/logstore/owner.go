@@ -12,14 +12,15 @@ import (
 
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 // appendOwner appends the record that binds a file to this store.
 func (s *Store) appendOwner(buffer []byte) []byte {
 	start, owner := len(buffer), s.options.Ownership.Owner
 	owner.InstanceID = s.getInstanceID()
-	buffer = owner.AppendTo(beginRecord(buffer, ownerKind, 0))
-	finishRecord(buffer[start:])
+	buffer = owner.AppendTo(record.BeginRecord(buffer, record.OwnerKind, 0))
+	record.FinishRecord(buffer[start:])
 	return buffer
 }
 
@@ -28,21 +29,10 @@ func (s *Store) getInstanceID() uint64 {
 	return siphash.Hash(s.hashKey[0], s.hashKey[1], []byte("instance ID"))
 }
 
-func (r record) isOwner() bool { return len(r) == ownerRecordBytes && r.getKind() == ownerKind }
-
-// readAfterOwner is readRecord at the start of a file. It skips the owner record, which format 1 lacks.
-func (r *recordReader) readAfterOwner() (record, error) {
-	first, err := r.readRecord()
-	if first.isOwner() {
-		return r.readRecord()
-	}
-	return first, err
-}
-
 // trimOwner returns the content of a file without its owner record, if it has one.
 func trimOwner(content []byte) []byte {
-	if first := record(content[:min(len(content), ownerRecordBytes)]); first.isOwner() && first.isValid() {
-		return content[ownerRecordBytes:]
+	if first := record.Record(content[:min(len(content), record.OwnerRecordBytes)]); first.IsOwner() && first.IsValid() {
+		return content[record.OwnerRecordBytes:]
 	}
 	return content
 }
@@ -52,7 +42,7 @@ type ownerCheck struct {
 	storage.InstanceCheck
 	// manifest is nil unless the checkpoint has format 2 and a valid start.
 	manifest manifest
-	reader   recordReader
+	reader   record.Reader
 	options  Options
 }
 
@@ -66,7 +56,7 @@ func CheckOwner(directory string, options Options) error {
 	if index := slices.Index(names, options.getCheckpointName()); index > 0 {
 		names[0], names[index] = names[index], names[0]
 	}
-	check := ownerCheck{InstanceCheck: storage.InstanceCheck{Ownership: options.Ownership}, reader: recordReader{chunkBytes: sampleBytes}, options: options}
+	check := ownerCheck{InstanceCheck: storage.InstanceCheck{Ownership: options.Ownership}, reader: record.Reader{ChunkBytes: sampleBytes}, options: options}
 	var damage error
 	for _, name := range names {
 		if _, isSegment := parseSegmentName(name); !isSegment && !isRedundantFile(name) && name != options.getCheckpointName() && name != syncMarkName && name != damageReportName {
@@ -88,7 +78,7 @@ func CheckOwner(directory string, options Options) error {
 }
 
 func (c *ownerCheck) checkContent(path string, file disk.File) error {
-	c.reader.resetTo(file)
+	c.reader.ResetTo(file)
 	name := filepath.Base(path)
 	if name == c.options.getCheckpointName() {
 		return c.checkCheckpoint(path)
@@ -98,22 +88,22 @@ func (c *ownerCheck) checkContent(path string, file disk.File) error {
 	}
 	parsed, isSegment := parseSegmentName(name)
 	listed, isListed := c.manifest[parsed.number]
-	isListed, c.reader.chunkBytes = isListed && isSegment, ownerRecordBytes // The rest may be unsynced and unreadable.
-	first, err := c.reader.readRecord()
-	if err != nil && !errors.Is(err, errInvalidRecord) && (isListed || !errors.Is(err, syscall.EIO)) {
+	isListed, c.reader.ChunkBytes = isListed && isSegment, record.OwnerRecordBytes // The rest may be unsynced and unreadable.
+	first, err := c.reader.ReadRecord()
+	if err != nil && !errors.Is(err, record.ErrInvalidRecord) && (isListed || !errors.Is(err, syscall.EIO)) {
 		return err
 	}
-	if first.isOwner() {
-		if err := c.CheckFile(path, storage.DecodeOwner(first.getBody())); err != nil {
+	if first.IsOwner() {
+		if err := c.CheckFile(path, storage.DecodeOwner(first.GetBody())); err != nil {
 			return err
 		}
 	}
 	if isListed {
-		c.reader.chunkBytes = sampleBytes
-		return c.checkListedSegment(path, file, listed, first.isOwner())
+		c.reader.ChunkBytes = sampleBytes
+		return c.checkListedSegment(path, file, listed, first.IsOwner())
 	}
 	isTorn := first == nil && name != damageReportName // A damage report of format 1 is plain text.
-	if c.manifest != nil && !first.isOwner() && !isTorn {
+	if c.manifest != nil && !first.IsOwner() && !isTorn {
 		return c.Ownership.NewFormat1Error(path)
 	}
 	return nil
@@ -122,8 +112,8 @@ func (c *ownerCheck) checkContent(path string, file disk.File) error {
 // checkRedundantFile ignores damage. The owner is one of the first two records.
 func (c *ownerCheck) checkRedundantFile(path string) error {
 	for range 2 {
-		if next, _ := c.reader.readRecord(); next.isOwner() {
-			return c.CheckFile(path, storage.DecodeOwner(next.getBody()))
+		if next, _ := c.reader.ReadRecord(); next.IsOwner() {
+			return c.CheckFile(path, storage.DecodeOwner(next.GetBody()))
 		}
 	}
 	return nil
@@ -149,21 +139,21 @@ func (c *ownerCheck) checkListedSegment(path string, file disk.File, listed segm
 		return err
 	}
 	// The checksums of the records tell damage from different content.
-	for err == nil && c.reader.offset < listed.size {
-		_, err = c.reader.readRecord()
+	for err == nil && c.reader.Offset < listed.size {
+		_, err = c.reader.ReadRecord()
 	}
-	if err != nil && !errors.Is(err, errInvalidRecord) {
+	if err != nil && !errors.Is(err, record.ErrInvalidRecord) {
 		return err
 	}
 	size, err := file.GetSize()
-	isDamaged := size == 0 || c.reader.offset < min(size, listed.size)
+	isDamaged := size == 0 || c.reader.Offset < min(size, listed.size)
 	switch {
 	case err != nil:
 		return err
 	case isDamaged && size >= listed.size && c.options.isSalvaging:
 		return nil // The damage may cover the owner record.
 	case hasOwner && size < listed.size, !hasOwner && isDamaged:
-		return fmt.Errorf("offset %d: %w", c.reader.offset, errInvalidRecord)
+		return fmt.Errorf("offset %d: %w", c.reader.Offset, record.ErrInvalidRecord)
 	case !hasOwner:
 		return c.Ownership.NewFormat1Error(path)
 	case isDamaged:

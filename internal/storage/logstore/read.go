@@ -10,28 +10,30 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/logstore/index"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 // findRecord returns the current location of key, and the segment if that is a value. If it is not, the version is
 // that of the tombstone or the tombstone floor.
-func (s *Store) findRecord(rangeID topology.RangeID, key fingerprint) (source location, holder *segment, version uint64) {
+func (s *Store) findRecord(rangeID topology.RangeID, key index.Fingerprint) (source record.Location, holder *segment, version uint64) {
 	for {
-		index := s.getRange(rangeID)
-		if index == nil {
+		storedRange := s.getRange(rangeID)
+		if storedRange == nil {
 			return 0, nil, 0
 		}
-		current := index.getPage(key.hash)
-		found, isFound := current.findEntry(key)
+		current := storedRange.table.GetPage(key.Hash)
+		found, isFound := current.FindEntry(key)
 		if !isFound {
-			return 0, nil, index.tombstoneFloor.Load()
+			return 0, nil, storedRange.tombstoneFloor.Load()
 		}
-		if source = found.getLocation(); source.isTombstone() {
-			holder, version = nil, found.getVersion() // An earlier attempt may have found a value.
-		} else if holder = s.segmentTable[source.getSegmentIndex()].Load(); holder == nil {
+		if source = found.GetLocation(); source.IsTombstone() {
+			holder, version = nil, found.GetVersion() // An earlier attempt may have found a value.
+		} else if holder = s.segmentTable[source.GetSegmentIndex()].Load(); holder == nil {
 			continue
 		}
-		// If the entry is still current, the slot was not reused before it was loaded.
-		if found.getLocation() == source && index.getPage(key.hash) == current && s.getRange(rangeID) == index {
+		// If the entry is still current, the segment index was not reused before it was loaded.
+		if found.GetLocation() == source && storedRange.table.GetPage(key.Hash) == current && s.getRange(rangeID) == storedRange {
 			return source, holder, version
 		}
 	}
@@ -39,20 +41,20 @@ func (s *Store) findRecord(rangeID topology.RangeID, key fingerprint) (source lo
 
 // readCurrent reads the value record of key from the disk, into the spare capacity of buffer.
 // The result is nil if key does not exist; write then holds only the version.
-func (s *Store) readCurrent(rangeID topology.RangeID, key fingerprint, buffer *[]byte, write *storage.Write) (record, logAddress, error) {
+func (s *Store) readCurrent(rangeID topology.RangeID, key index.Fingerprint, buffer *[]byte, write *storage.Write) (record.Record, record.LogAddress, error) {
 	return s.readCurrentRecord(rangeID, key, buffer, write, true)
 }
 
 // readCurrentRecord leaves the repair of a damaged record to the background, unless waitsForRepair is set.
-func (s *Store) readCurrentRecord(rangeID topology.RangeID, key fingerprint, buffer *[]byte, write *storage.Write, waitsForRepair bool) (record, logAddress, error) {
+func (s *Store) readCurrentRecord(rangeID topology.RangeID, key index.Fingerprint, buffer *[]byte, write *storage.Write, waitsForRepair bool) (record.Record, record.LogAddress, error) {
 	for {
 		source, holder, version := s.findRecord(rangeID, key)
 		if holder == nil {
 			*write = storage.Write{Record: storage.Record{Version: version}}
 			return nil, 0, nil
 		}
-		*buffer = slices.Grow(*buffer, source.getSize())
-		encoded := record((*buffer)[len(*buffer):][:source.getSize()])
+		*buffer = slices.Grow(*buffer, source.GetSize())
+		encoded := record.Record((*buffer)[len(*buffer):][:source.GetSize()])
 		err := s.readWrite(rangeID, holder, source, encoded, write)
 		if errors.Is(err, fs.ErrClosed) && s.segmentTable[holder.segmentIndex].Load() != holder {
 			continue // Garbage collection has moved the record.
@@ -66,7 +68,7 @@ func (s *Store) readCurrentRecord(rangeID topology.RangeID, key fingerprint, buf
 				continue // An update has replaced the damaged record.
 			}
 		}
-		return encoded, holder.getAddress(source.getOffset()), s.recordFailure("read", err)
+		return encoded, holder.getAddress(source.GetOffset()), s.recordFailure("read", err)
 	}
 }
 
@@ -87,9 +89,9 @@ func (s *Store) getRecord(rangeID topology.RangeID, key, buffer []byte, waitsFor
 	if holder == nil {
 		return storage.Record{Version: version}, buffer, nil
 	}
-	buffer, version, expiresAt, encoding, isHit := s.cache.appendCached(growForLargeRecord(buffer, source.getSize()), keyFingerprint, key, holder.getAddress(source.getOffset()), source.getSize())
+	buffer, version, expiresAt, encoding, isHit := s.cache.AppendCached(growForLargeRecord(buffer, source.GetSize()), keyFingerprint, key, holder.getAddress(source.GetOffset()), source.GetSize())
 	if !isHit {
-		s.cache.missCount.Add(1)
+		s.cache.RecordMiss()
 		var write storage.Write
 		encoded, address, err := s.readCurrentRecord(rangeID, keyFingerprint, &buffer, &write, waitsForRepair)
 		if err != nil || encoded == nil {
@@ -98,7 +100,7 @@ func (s *Store) getRecord(rangeID topology.RangeID, key, buffer []byte, waitsFor
 		if !bytes.Equal(write.Key, key) {
 			return storage.Record{}, buffer, s.recordFailure("read", fmt.Errorf("%w: the record at %v has another key", storage.ErrCorrupt, address))
 		}
-		s.cache.offerRecord(keyFingerprint, address, encoded)
+		s.cache.OfferRecord(keyFingerprint, address, encoded)
 		buffer, version, expiresAt, encoding = append(buffer, write.Value...), write.Version, write.ExpiresAt, write.Encoding
 	}
 	return storage.Record{Value: buffer[start:len(buffer):len(buffer)], Version: version, ExpiresAt: expiresAt, Exists: true, Encoding: encoding}, buffer, nil
@@ -106,22 +108,22 @@ func (s *Store) getRecord(rangeID topology.RangeID, key, buffer []byte, waitsFor
 
 // ScanKeys implements storage.Store. It reads the record of each key that it returns, and one more.
 func (s *Store) ScanKeys(rangeID topology.RangeID, position uint64, limit int) ([][]byte, uint64, error) {
-	index := s.getRange(rangeID)
-	if index == nil || position >= 1<<48 {
+	storedRange := s.getRange(rangeID)
+	if storedRange == nil || position >= 1<<48 {
 		return nil, 0, storage.ValidateRangeID(rangeID)
 	}
 	result := storage.ScanPage{Limit: limit}
-	var candidates []fingerprint
+	var candidates []index.Fingerprint
 	var buffer []byte
 	var write storage.Write
-	for _, current := range index.iteratePages(position << 16) {
+	for _, current := range storedRange.table.IteratePages(position << 16) {
 		candidates = candidates[:0]
-		for candidate := range current.iterateEntries() {
-			if key := candidate.getFingerprint(); key.getScanPosition() >= position && !location(candidate.location).isTombstone() {
+		for candidate := range current.IterateEntries() {
+			if key := candidate.GetFingerprint(); key.GetScanPosition() >= position && !record.Location(candidate.Location).IsTombstone() {
 				candidates = append(candidates, key)
 			}
 		}
-		slices.SortFunc(candidates, func(left, right fingerprint) int { return cmp.Compare(left.hash, right.hash) })
+		slices.SortFunc(candidates, func(left, right index.Fingerprint) int { return cmp.Compare(left.Hash, right.Hash) })
 		hasStartedRepairs := false
 		for offset, key := range candidates {
 			_, _, err := s.readCurrentRecord(rangeID, key, &buffer, &write, hasStartedRepairs)

@@ -16,6 +16,8 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore/index"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 const (
@@ -59,7 +61,7 @@ func (s *Store) recoverState() error {
 	if markAddress == 0 {
 		markAddress = uint64(s.inferSyncedAddress())
 	}
-	if err := s.recoverLog(logAddress(max(checkpointAddress, markAddress)), header.revision); err != nil {
+	if err := s.recoverLog(record.LogAddress(max(checkpointAddress, markAddress)), header.revision); err != nil {
 		return err
 	}
 	if err := s.prepareSamples(header.manifest); err != nil {
@@ -82,7 +84,7 @@ func (s *Store) recoverState() error {
 }
 
 // recoverLog replays the log, which must reach requiredAddress, and removes its torn end.
-func (s *Store) recoverLog(requiredAddress logAddress, revision uint64) error {
+func (s *Store) recoverLog(requiredAddress record.LogAddress, revision uint64) error {
 	if err := s.rewriteLog(requiredAddress); err != nil {
 		return err
 	}
@@ -134,10 +136,10 @@ func (s *Store) openSyncMark() (markAddress uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	mark, err := (&recordReader{file: s.syncMarkFile}).readAfterOwner()
+	mark, err := (&record.Reader{File: s.syncMarkFile}).ReadAfterOwner()
 	if err == nil {
-		err = mark.decodeIntegers(syncMarkKind, &markAddress)
-	} else if errors.Is(err, errInvalidRecord) { // The last write of the mark may be torn.
+		err = mark.DecodeIntegers(record.SyncMarkKind, &markAddress)
+	} else if errors.Is(err, record.ErrInvalidRecord) { // The last write of the mark may be torn.
 		err = nil
 	} else if errors.Is(err, syscall.EIO) {
 		err = s.syncMarkFile.Truncate(0)
@@ -145,7 +147,7 @@ func (s *Store) openSyncMark() (markAddress uint64, err error) {
 	return markAddress, err
 }
 
-// openSegments opens the segments in the order of their numbers, so the newest one of a slot takes it.
+// openSegments opens the segments in the order of their numbers, so the newest one of a segment index takes it.
 func (s *Store) openSegments(names []string) error {
 	for _, name := range names {
 		if parsed, isSegment := parseSegmentName(name); isSegment {
@@ -158,7 +160,7 @@ func (s *Store) openSegments(names []string) error {
 }
 
 // rewriteLog makes the log after syncedAddress durable before replay reads it, since its last sync may have failed.
-func (s *Store) rewriteLog(syncedAddress logAddress) error {
+func (s *Store) rewriteLog(syncedAddress record.LogAddress) error {
 	for _, written := range s.getSegmentsFrom(s.firstReplayedNumber) {
 		offset := int64(max(syncedAddress, written.getAddress(0)) - written.getAddress(0))
 		if offset >= written.size {
@@ -180,24 +182,24 @@ func (s *Store) repairTail(written *segment, syncedOffset int64) error {
 }
 
 // replaySegments applies the longest valid prefix of the log after the checkpoint, and returns its end.
-func (s *Store) replaySegments() (endAddress logAddress, _ error) {
-	var reader recordReader
+func (s *Store) replaySegments() (endAddress record.LogAddress, _ error) {
+	var reader record.Reader
 	var previous segmentSample
 	var batch replayedBatch
 	for index, replayed := range s.getSegmentsFrom(s.firstReplayedNumber) {
-		reader.resetTo(replayed.file)
-		reader.chunkBytes = sampleBytes
+		reader.ResetTo(replayed.file)
+		reader.ChunkBytes = sampleBytes
 		previousEnd, previousDigest := uint64(0), previous.digest
-		start, err := reader.readAfterOwner()
+		start, err := reader.ReadAfterOwner()
 		if err == nil {
-			err = start.decodeIntegers(segmentStartKind, &previousEnd)
-			_ = start.decodeIntegers(segmentStartKind, &previousEnd, &previousDigest) // Format 1 has no digest.
+			err = start.DecodeIntegers(record.SegmentStartKind, &previousEnd)
+			_ = start.DecodeIntegers(record.SegmentStartKind, &previousEnd, &previousDigest) // Format 1 has no digest.
 		}
-		hasDiverged := previousDigest != previous.digest && endAddress.getNumber() != s.lastDamagedNumber
-		if index == 0 && replayed.number != s.firstReplayedNumber || err == nil && index > 0 && (logAddress(previousEnd) != endAddress || hasDiverged) {
+		hasDiverged := previousDigest != previous.digest && endAddress.GetNumber() != s.lastDamagedNumber
+		if index == 0 && replayed.number != s.firstReplayedNumber || err == nil && index > 0 && (record.LogAddress(previousEnd) != endAddress || hasDiverged) {
 			break
 		}
-		if errors.Is(err, errInvalidRecord) {
+		if errors.Is(err, record.ErrInvalidRecord) {
 			var isApplied bool
 			if isApplied, err = s.replaySummary(replayed, cmp.Or(endAddress, replayed.getAddress(0)), &reader); !isApplied {
 				break
@@ -207,7 +209,7 @@ func (s *Store) replaySegments() (endAddress logAddress, _ error) {
 			endAddress, err = s.replaySegment(replayed, &reader, &batch)
 		}
 		if err != nil {
-			return 0, replayed.wrapError(reader.offset, err)
+			return 0, replayed.wrapError(reader.Offset, err)
 		}
 		previous, err = sampleSegment(replayed.file, int64(endAddress-replayed.getAddress(0)))
 		if err != nil {
@@ -218,20 +220,20 @@ func (s *Store) replaySegments() (endAddress logAddress, _ error) {
 }
 
 // replaySegment applies the valid batches that follow the start record, and returns their end.
-func (s *Store) replaySegment(replayed *segment, reader *recordReader, batch *replayedBatch) (logAddress, error) {
+func (s *Store) replaySegment(replayed *segment, reader *record.Reader, batch *replayedBatch) (record.LogAddress, error) {
 	batch.segmentIndex = replayed.segmentIndex
 	if hint := s.readHint(replayed); hint != nil {
-		if hint.getKind() == hintKind { // Otherwise truncateLog removes it, so that a downgrade does not replay it.
+		if hint.GetKind() == record.HintKind { // Otherwise truncateLog removes it, so that a downgrade does not replay it.
 			s.hintedNumber = replayed.number
 		}
 		return replayed.getAddress(replayed.size), s.applyHint(hint, batch)
 	}
-	reader.file, reader.chunkBytes = &prefetchingReader{file: replayed.file, distance: 8 * readChunkBytes}, 0
+	reader.File, reader.ChunkBytes = &prefetchingReader{file: replayed.file, distance: 8 * record.ReadChunkBytes}, 0
 	for {
-		endAddress := replayed.getAddress(reader.offset)
+		endAddress := replayed.getAddress(reader.Offset)
 		if err := s.readBatch(reader, replayed.segmentIndex, batch); err == nil {
 			s.replayBatch(batch)
-		} else if !errors.Is(err, errInvalidRecord) {
+		} else if !errors.Is(err, record.ErrInvalidRecord) {
 			return 0, err
 		} else if isApplied, err := s.replaySummary(replayed, endAddress, reader); !isApplied || err != nil {
 			return endAddress, err
@@ -254,13 +256,13 @@ func (s *Store) replayBatch(batch *replayedBatch) {
 func (s *Store) replayEntry(entries []rangeEntry, index, replayedSegmentIndex int) {
 	if remaining := entries[index:]; index%PrefetchKeyCount == 0 {
 		s.prefetchEntries(len(remaining), func(distance int) indexKey {
-			return indexKey{remaining[distance].rangeID, remaining[distance].getFingerprint()}
+			return indexKey{remaining[distance].rangeID, remaining[distance].GetFingerprint()}
 		})
 	}
 	// Replay applies a purge at once. In memory it took many steps, between which collection could move a tombstone.
 	next := &entries[index]
-	if isMove := location(next.location).getSegmentIndex() != replayedSegmentIndex; !isMove || !s.isPurgedTombstone(next) {
-		s.putEntry(next.rangeID, next.entry)
+	if isMove := record.Location(next.Location).GetSegmentIndex() != replayedSegmentIndex; !isMove || !s.isPurgedTombstone(next) {
+		s.putEntry(next.rangeID, next.Entry)
 	}
 }
 
@@ -273,8 +275,8 @@ type prefetchingReader struct {
 
 func (r *prefetchingReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	// One call reads no more than the device's readahead limit.
-	for ; r.prefetchedOffset < offset+int64(len(buffer))+r.distance; r.prefetchedOffset += readChunkBytes / 2 {
-		r.file.Advise(disk.Prefetch, r.prefetchedOffset, readChunkBytes/2)
+	for ; r.prefetchedOffset < offset+int64(len(buffer))+r.distance; r.prefetchedOffset += record.ReadChunkBytes / 2 {
+		r.file.Advise(disk.Prefetch, r.prefetchedOffset, record.ReadChunkBytes/2)
 	}
 	return r.file.ReadAt(buffer, offset)
 }
@@ -282,39 +284,39 @@ func (r *prefetchingReader) ReadAt(buffer []byte, offset int64) (int, error) {
 // rangeEntry is an entry that replay has read and not applied yet.
 type rangeEntry struct {
 	rangeID topology.RangeID
-	entry
+	index.Entry
 }
 
 // replayedBatch is a sequence of updates that replay applies as a whole.
 type replayedBatch struct {
 	segmentIndex int // Of the segment that has the updates.
-	headers      []updateHeader
+	headers      []record.UpdateHeader
 	entries      []rangeEntry
 }
 
-func (b *replayedBatch) iterateUpdates() iter.Seq2[*updateHeader, []rangeEntry] {
-	return func(yield func(*updateHeader, []rangeEntry) bool) {
+func (b *replayedBatch) iterateUpdates() iter.Seq2[*record.UpdateHeader, []rangeEntry] {
+	return func(yield func(*record.UpdateHeader, []rangeEntry) bool) {
 		entries := b.entries
-		for index := 0; index < len(b.headers) && yield(&b.headers[index], entries[:b.headers[index].writeCount]); index++ {
-			entries = entries[b.headers[index].writeCount:]
+		for index := 0; index < len(b.headers) && yield(&b.headers[index], entries[:b.headers[index].WriteCount]); index++ {
+			entries = entries[b.headers[index].WriteCount:]
 		}
 	}
 }
 
 // readBatch replaces batch by the updates up to the next one that is not continued.
-func (s *Store) readBatch(reader *recordReader, segmentIndex int, batch *replayedBatch) error {
+func (s *Store) readBatch(reader *record.Reader, segmentIndex int, batch *replayedBatch) error {
 	batch.headers, batch.entries = batch.headers[:0], batch.entries[:0]
-	for len(batch.headers) == 0 || batch.headers[len(batch.headers)-1].isContinued {
-		next, err := reader.readRecord()
+	for len(batch.headers) == 0 || batch.headers[len(batch.headers)-1].IsContinued {
+		next, err := reader.ReadRecord()
 		if err != nil {
 			return err
 		}
-		header, err := next.decodeUpdate()
+		header, err := next.DecodeUpdate()
 		if err != nil {
 			return err
 		}
 		batch.headers = append(batch.headers, header)
-		for range header.writeCount {
+		for range header.WriteCount {
 			replayed, err := s.readEntry(reader, segmentIndex)
 			if err != nil {
 				return err
@@ -326,28 +328,28 @@ func (s *Store) readBatch(reader *recordReader, segmentIndex int, batch *replaye
 }
 
 // readEntry reads a write or a move.
-func (s *Store) readEntry(reader *recordReader, segmentIndex int) (result rangeEntry, _ error) {
-	offset := reader.offset
-	next, err := reader.readRecord()
+func (s *Store) readEntry(reader *record.Reader, segmentIndex int) (result rangeEntry, _ error) {
+	offset := reader.Offset
+	next, err := reader.ReadRecord()
 	if err != nil {
 		return result, err
 	}
 	var write storage.Write
-	if result.rangeID = next.getRangeID(); next.isMove() {
-		result.entry, err = decodeEntry(next.getBody())
-	} else if err = next.decodeWrite(&write); err == nil {
-		result.entry = newEntry(s.getFingerprint(write.Key), &write, newLocation(segmentIndex, offset, len(next), write.Exists))
+	if result.rangeID = next.GetRangeID(); index.IsMoveRecord(next) {
+		result.Entry, err = index.DecodeEntry(next.GetBody())
+	} else if err = next.DecodeWrite(&write); err == nil {
+		result.Entry = newEntry(s.getFingerprint(write.Key), &write, record.NewLocation(segmentIndex, offset, len(next), write.Exists))
 	}
 	return result, err
 }
 
 // isDiscarded reports whether the segment is a part of the log that follows endAddress.
-func (g *segment) isDiscarded(endAddress logAddress) bool {
+func (g *segment) isDiscarded(endAddress record.LogAddress) bool {
 	return !g.isCold && g.getAddress(0) >= endAddress
 }
 
 // truncateLog durably removes everything after endAddress, and the segments whose deletion a crash has undone.
-func (s *Store) truncateLog(endAddress logAddress) error {
+func (s *Store) truncateLog(endAddress record.LogAddress) error {
 	for _, opened := range slices.Concat(s.segments, s.coldSegments) {
 		if opened.isDiscarded(endAddress) || s.segmentTable[opened.segmentIndex].Load() != opened {
 			if err := s.deleteSegment(opened); err != nil {
@@ -355,7 +357,7 @@ func (s *Store) truncateLog(endAddress logAddress) error {
 			}
 		}
 	}
-	s.hintedNumber = min(s.hintedNumber, max(endAddress.getNumber(), 1)-1) // The last segment is active again.
+	s.hintedNumber = min(s.hintedNumber, max(endAddress.GetNumber(), 1)-1) // The last segment is active again.
 	if err := s.removeHints(s.lastDamagedNumber, func(number uint64) bool { return number > s.hintedNumber }); err != nil {
 		return err
 	}

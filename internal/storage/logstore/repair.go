@@ -18,6 +18,8 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/logstore/index"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 const (
@@ -57,18 +59,18 @@ func (id RecordID) RefreshTerm() RecordID {
 	return id
 }
 
-func (id RecordID) matchesEntry(candidate *entry) bool {
-	return candidate.getFingerprint().getScanPosition() == id.ScanPosition && candidate.version == id.Version
+func (id RecordID) matchesEntry(candidate *index.Entry) bool {
+	return candidate.GetFingerprint().GetScanPosition() == id.ScanPosition && candidate.Version == id.Version
 }
 
-func (id RecordID) matchesChecksum(candidate record) bool {
+func (id RecordID) matchesChecksum(candidate record.Record) bool {
 	return slices.Contains(id.Checksums[:], binary.LittleEndian.Uint32(candidate))
 }
 
 // repairState lets several readers, and cursors that predate a repair, meet the same damage.
 type repairState struct {
 	mutex        sync.Mutex
-	records      map[logAddress]*replacement
+	records      map[record.LogAddress]*replacement
 	fetches      singleflight.Group // By address.
 	fetchedBytes *semaphore.Weighted
 	isScrubbing  atomic.Bool
@@ -80,7 +82,7 @@ type repairState struct {
 
 // replacement is another store's copy of a damaged record.
 type replacement struct {
-	encoded record // Nil for a tombstone that the other store has purged.
+	encoded record.Record // Nil for a tombstone that the other store has purged.
 	// appendOnce replaces the damaged record. Until it has returned nil, the index may still refer to that.
 	appendOnce func() error
 }
@@ -90,7 +92,7 @@ type replacement struct {
 func (s *Store) ReadRecords(id RecordID) (records [][]byte) {
 	locations, holders, term := s.findMatchingRecords(id)
 	for index, source := range locations {
-		encoded := make([]byte, source.getSize())
+		encoded := make([]byte, source.GetSize())
 		if s.readWrite(id.Range, holders[index], source, encoded, new(storage.Write)) == nil && (term == id.Term || id.matchesChecksum(encoded)) {
 			records = append(records, encoded)
 		}
@@ -103,25 +105,25 @@ func (s *Store) ReadRecords(id RecordID) (records [][]byte) {
 
 // findMatchingRecords does not take writeMutex, which an append holds while it waits for disk space.
 // It may omit a record that collection moves meanwhile.
-func (s *Store) findMatchingRecords(id RecordID) (locations []location, holders []*segment, term uint64) {
+func (s *Store) findMatchingRecords(id RecordID) (locations []record.Location, holders []*segment, term uint64) {
 	s.batchMutex.Lock()
 	defer s.batchMutex.Unlock()
-	index := s.getRange(id.Range)
-	if index == nil || index.state.Applied.Index < id.Version {
+	storedRange := s.getRange(id.Range)
+	if storedRange == nil || storedRange.state.Applied.Index < id.Version {
 		return nil, nil, 0
 	}
-	for next := range index.getPage(id.ScanPosition << 16).iterateEntries() {
+	for next := range storedRange.table.GetPage(id.ScanPosition << 16).IterateEntries() {
 		if !id.matchesEntry(&next) || len(locations) == maxMatchCount {
 			continue
 		}
-		source := location(next.location)
-		holder := s.segmentTable[source.getSegmentIndex()].Load()
-		// If the entry is still current, its segment was not deleted before the slot was loaded.
-		if current := index.findEntry(next.getFingerprint()); holder != nil && current != nil && current.getLocation() == source {
+		source := record.Location(next.Location)
+		holder := s.segmentTable[source.GetSegmentIndex()].Load()
+		// If the entry is still current, its segment was not deleted before the segment index was loaded.
+		if current := storedRange.table.FindEntry(next.GetFingerprint()); holder != nil && current != nil && current.GetLocation() == source {
 			locations, holders = append(locations, source), append(holders, holder)
 		}
 	}
-	return locations, holders, index.state.Applied.Term
+	return locations, holders, storedRange.state.Applied.Term
 }
 
 // iterateAllEntries takes no lock, like the writer of a checkpoint.
@@ -139,12 +141,12 @@ func (s *Store) iterateAllEntries() iter.Seq[rangeEntry] {
 
 func (s *Store) iterateRangeEntries(rangeID topology.RangeID) iter.Seq[rangeEntry] {
 	return func(yield func(rangeEntry) bool) {
-		index := s.getRange(rangeID)
-		if index == nil {
+		storedRange := s.getRange(rangeID)
+		if storedRange == nil {
 			return
 		}
-		for _, current := range index.iteratePages(0) {
-			for next := range current.iterateEntries() {
+		for _, current := range storedRange.table.IteratePages(0) {
+			for next := range current.IterateEntries() {
 				if !yield(rangeEntry{rangeID, next}) {
 					return
 				}
@@ -156,8 +158,8 @@ func (s *Store) iterateRangeEntries(rangeID topology.RangeID) iter.Seq[rangeEntr
 // findNextEntry returns the entry whose record is the first from offset on in holder.
 func findNextEntry(entries iter.Seq[rangeEntry], holder *segment, offset int64) (first rangeEntry, isFound bool) {
 	for next := range entries {
-		source := location(next.location)
-		if source.getSegmentIndex() == holder.segmentIndex && source.getOffset() >= offset && (!isFound || source.getOffset() < location(first.location).getOffset()) {
+		source := record.Location(next.Location)
+		if source.GetSegmentIndex() == holder.segmentIndex && source.GetOffset() >= offset && (!isFound || source.GetOffset() < record.Location(first.Location).GetOffset()) {
 			first, isFound = next, true
 		}
 	}
@@ -166,7 +168,7 @@ func findNextEntry(entries iter.Seq[rangeEntry], holder *segment, offset int64) 
 
 // repairWrite replaces encoded and write, whose read from source has returned readErr, by another store's copy if the
 // record is damaged. Without one it returns readErr.
-func (s *Store) repairWrite(readErr error, rangeID topology.RangeID, holder *segment, source location, encoded record, write *storage.Write) error {
+func (s *Store) repairWrite(readErr error, rangeID topology.RangeID, holder *segment, source record.Location, encoded record.Record, write *storage.Write) error {
 	if !errors.Is(readErr, storage.ErrCorrupt) {
 		return readErr
 	}
@@ -179,7 +181,7 @@ func (s *Store) repairWrite(readErr error, rangeID topology.RangeID, holder *seg
 	}
 	s.appendWithTimeout(fetched)
 	copy(encoded, fetched.encoded)
-	return encoded.decodeWrite(write)
+	return encoded.DecodeWrite(write)
 }
 
 // appendWithTimeout leaves the record to a later repair while another append is overdue. An error fails the store.
@@ -203,7 +205,7 @@ func (s *Store) appendWithTimeout(fetched *replacement) {
 }
 
 // repairRecord appends and returns another store's copy of the damaged record at source, or returns nil, also after a purge.
-func (s *Store) repairRecord(rangeID topology.RangeID, holder *segment, source location) record {
+func (s *Store) repairRecord(rangeID topology.RangeID, holder *segment, source record.Location) record.Record {
 	if fetched := s.findReplacement(rangeID, holder, source); fetched != nil && fetched.appendOnce() == nil {
 		return fetched.encoded
 	}
@@ -211,8 +213,8 @@ func (s *Store) repairRecord(rangeID topology.RangeID, holder *segment, source l
 }
 
 // findReplacement returns nil if no other store supplies the damaged record at source. It does not take writeMutex.
-func (s *Store) findReplacement(rangeID topology.RangeID, holder *segment, source location) *replacement {
-	r, address := &s.repairs, holder.getAddress(source.getOffset())
+func (s *Store) findReplacement(rangeID topology.RangeID, holder *segment, source record.Location) *replacement {
+	r, address := &s.repairs, holder.getAddress(source.GetOffset())
 	result, _, _ := r.fetches.Do(address.String(), func() (any, error) {
 		r.mutex.Lock()
 		repaired, repairCount := r.records[address], len(r.records)
@@ -244,9 +246,9 @@ func (s *Store) startScrub(holder *segment, offset int64) {
 }
 
 // fetchReplacement is the part of findReplacement that runs once per record.
-func (s *Store) fetchReplacement(rangeID topology.RangeID, holder *segment, source location) *replacement {
+func (s *Store) fetchReplacement(rangeID topology.RangeID, holder *segment, source record.Location) *replacement {
 	r := &s.repairs
-	for weight := min(int64(source.getSize()), maxFetchedBytes); ; weight = maxFetchedBytes {
+	for weight := min(int64(source.GetSize()), maxFetchedBytes); ; weight = maxFetchedBytes {
 		_ = r.fetchedBytes.Acquire(context.Background(), weight) // Only the context could fail it.
 		endedCount := r.endedFetchCount.Load()
 		r.startedFetchCount.Add(1)
@@ -263,38 +265,38 @@ func (s *Store) fetchReplacement(rangeID topology.RangeID, holder *segment, sour
 	}
 }
 
-func (s *Store) attemptFetch(rangeID topology.RangeID, holder *segment, source location) *replacement {
-	damaged, _ := findNextEntry(s.iterateRangeEntries(rangeID), holder, source.getOffset())
-	index := s.findIndexOfRecord(&damaged, holder)
-	if index == nil || location(damaged.location) != source {
+func (s *Store) attemptFetch(rangeID topology.RangeID, holder *segment, source record.Location) *replacement {
+	damaged, _ := findNextEntry(s.iterateRangeEntries(rangeID), holder, source.GetOffset())
+	storedRange := s.findIndexOfRecord(&damaged, holder)
+	if storedRange == nil || record.Location(damaged.Location) != source {
 		return nil
 	}
-	id := RecordID{Range: rangeID, Term: index.appliedTerm.Load(), ScanPosition: damaged.getFingerprint().getScanPosition(), Version: damaged.version}
-	id.IsTombstone = source.isTombstone()
+	id := RecordID{Range: rangeID, Term: storedRange.appliedTerm.Load(), ScanPosition: damaged.GetFingerprint().GetScanPosition(), Version: damaged.Version}
+	id.IsTombstone = source.IsTombstone()
 	id.getTerm = func() uint64 {
-		if s.findIndexOfRecord(&damaged, holder) != index {
+		if s.findIndexOfRecord(&damaged, holder) != storedRange {
 			return 0
 		}
-		return index.appliedTerm.Load()
+		return storedRange.appliedTerm.Load()
 	}
-	stored := make([]byte, source.getSize())
-	if _, err := holder.file.ReadAt(stored, source.getOffset()); err == nil {
-		id.Checksums = [2]uint32{binary.LittleEndian.Uint32(stored), crc32.Checksum(stored[4:], castagnoliTable)}
+	stored := make([]byte, source.GetSize())
+	if _, err := holder.file.ReadAt(stored, source.GetOffset()); err == nil {
+		id.Checksums = [2]uint32{binary.LittleEndian.Uint32(stored), crc32.Checksum(stored[4:], record.CastagnoliTable)}
 	}
 	for _, fetched := range s.options.FetchRecords(id) {
 		var write storage.Write
-		encoded := record(slices.Clone(fetched))
+		encoded := record.Record(slices.Clone(fetched))
 		if floor, isPurged := id.decodeTombstoneFloor(encoded); isPurged {
 			return &replacement{appendOnce: sync.OnceValue(func() error { return s.purgeDamagedTombstone(&damaged, holder, floor) })}
 		}
-		if len(encoded) != source.getSize() || encoded.verifyWrite(rangeID, source, &write) != nil || newEntry(s.getFingerprint(write.Key), &write, source) != damaged.entry {
+		if len(encoded) != source.GetSize() || encoded.VerifyWrite(rangeID, source, &write) != nil || newEntry(s.getFingerprint(write.Key), &write, source) != damaged.Entry {
 			continue
 		}
 		return &replacement{encoded, sync.OnceValue(func() error {
 			err := s.replaceDamagedRecord(&damaged, holder, write)
 			if err == nil {
-				slog.Error("replaced a damaged record by the copy of another node; check the disk", "path", s.getPath(holder.getName()), "offset", source.getOffset())
-				s.startScrub(holder, source.getOffset())
+				slog.Error("replaced a damaged record by the copy of another node; check the disk", "path", s.getPath(holder.getName()), "offset", source.GetOffset())
+				s.startScrub(holder, source.GetOffset())
 			}
 			return err
 		})}
@@ -304,15 +306,15 @@ func (s *Store) attemptFetch(rangeID topology.RangeID, holder *segment, source l
 
 // findIndexOfRecord returns nil unless the index still has expected, whose record is in holder.
 func (s *Store) findIndexOfRecord(expected *rangeEntry, holder *segment) *rangeIndex {
-	s.cache.mutex.Lock() // putRecord holds it while an entry is half written.
-	defer s.cache.mutex.Unlock()
-	index := s.getRange(expected.rangeID)
-	if index == nil {
+	s.cache.Lock() // putRecord holds it while an entry is half written.
+	defer s.cache.Unlock()
+	storedRange := s.getRange(expected.rangeID)
+	if storedRange == nil {
 		return nil
 	}
-	for next := range index.getPage(expected.hash).iterateEntries() {
-		if next == expected.entry && s.segmentTable[holder.segmentIndex].Load() == holder {
-			return index
+	for next := range storedRange.table.GetPage(expected.Hash).IterateEntries() {
+		if next == expected.Entry && s.segmentTable[holder.segmentIndex].Load() == holder {
+			return storedRange
 		}
 	}
 	return nil
@@ -329,7 +331,7 @@ func (s *Store) replaceDamagedRecord(damaged *rangeEntry, holder *segment, write
 		_, err = s.appendBatch([]storage.Update{{Range: damaged.rangeID, Writes: []storage.Write{write}}})
 		for c := range s.cursorOpenTimes {
 			if c.openedIndex == s.getRange(damaged.rangeID) {
-				c.repairedEntries[holder.getAddress(location(damaged.location).getOffset())] = damaged.entry
+				c.repairedEntries[holder.getAddress(record.Location(damaged.Location).GetOffset())] = damaged.Entry
 			}
 		}
 	}
@@ -340,22 +342,22 @@ func (s *Store) replaceDamagedRecord(damaged *rangeEntry, holder *segment, write
 // if that is live. It reports false at the end of the scan.
 func (s *Store) skipInvalidRecord() (hasMore bool) {
 	c := &s.collector
-	if c.reader.offset >= c.victim.size {
+	if c.reader.Offset >= c.victim.size {
 		return false
 	}
-	next, isFound := findNextEntry(s.iterateAllEntries(), c.victim, c.reader.offset)
-	source := location(next.location)
-	offset := source.getOffset()
+	next, isFound := findNextEntry(s.iterateAllEntries(), c.victim, c.reader.Offset)
+	source := record.Location(next.Location)
+	offset := source.GetOffset()
 	if !isFound {
 		return false
 	}
-	if offset == c.reader.offset {
+	if offset == c.reader.Offset {
 		// An update may replace the record during its repair, and then no voter has it.
-		if s.repairRecord(next.rangeID, c.victim, source) == nil && s.findMovedEntry(&move{indexKey: indexKey{next.rangeID, next.getFingerprint()}, source: source}) != nil {
+		if s.repairRecord(next.rangeID, c.victim, source) == nil && s.findMovedEntry(&move{indexKey: indexKey{next.rangeID, next.GetFingerprint()}, source: source}) != nil {
 			return false
 		}
-		offset += int64(source.getSize())
+		offset += int64(source.GetSize())
 	}
-	c.reader.offset, c.reader.unread = offset, nil
+	c.reader.Offset, c.reader.Unread = offset, nil
 	return true
 }

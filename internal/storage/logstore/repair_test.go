@@ -17,6 +17,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
@@ -26,7 +27,7 @@ func newDamagedHarness(t *testing.T) (damaged, intact *harness) { return newHarn
 
 func newHarnessDamagedAt(t *testing.T, recordOffset int64) (damaged, intact *harness) {
 	damaged, intact = newHarness(t, true), newHarness(t, true)
-	var sources []location
+	var sources []record.Location
 	for version, keyCount := range []int{100, 90} {
 		record := storage.Record{Version: uint64(version + 1), Value: make([]byte, 200-199*version), Exists: true}
 		for _, h := range []*harness{damaged, intact} {
@@ -37,7 +38,7 @@ func newHarnessDamagedAt(t *testing.T, recordOffset int64) (damaged, intact *har
 	}
 	damaged.Restart() // It empties the cache.
 	for _, source := range sources {
-		_, err := damaged.store.segmentTable[source.getSegmentIndex()].Load().file.WriteAt([]byte("damage"), source.getOffset()+recordOffset)
+		_, err := damaged.store.segmentTable[source.GetSegmentIndex()].Load().file.WriteAt([]byte("damage"), source.GetOffset()+recordOffset)
 		require.NoError(t, err)
 	}
 	damaged.store.options.FetchRecords = intact.store.ReadRecords
@@ -189,7 +190,7 @@ func TestCursorMeetsOverwrittenDamagedRecord(t *testing.T) {
 }
 
 func TestRecordWithIntactChecksumIsRepairedFromAnotherTerm(t *testing.T) {
-	damaged, other := newHarnessDamagedAt(t, writeHeaderBytes)
+	damaged, other := newHarnessDamagedAt(t, record.WriteHeaderBytes)
 	require.NoError(t, other.store.Apply([]storage.Update{{Applied: storage.Position{Term: 2, Index: 3}}}))
 	requireValue(t, damaged.store, 95, make([]byte, 200))
 }

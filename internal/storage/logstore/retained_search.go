@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/logstore/index"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 // SearchRetainedRecords is ReadRecords for the files that MoveAside has kept of the store in directory. They may have
@@ -23,20 +25,20 @@ func SearchRetainedRecords(ctx context.Context, directory string, id RecordID) [
 }
 
 // isOriginal needs a checksum if the range has had several histories, since that of a retained store is unknown.
-func (id RecordID) isOriginal(candidate record) bool {
+func (id RecordID) isOriginal(candidate record.Record) bool {
 	var write storage.Write
-	return (id.HasOneHistory || id.matchesChecksum(candidate)) && candidate.getRangeID() == id.Range &&
-		candidate.decodeWrite(&write) == nil && write.Version == id.Version && storage.GetScanPosition(write.Key) == id.ScanPosition
+	return (id.HasOneHistory || id.matchesChecksum(candidate)) && candidate.GetRangeID() == id.Range &&
+		candidate.DecodeWrite(&write) == nil && write.Version == id.Version && storage.GetScanPosition(write.Key) == id.ScanPosition
 }
 
 // searchRetainedStore tries the checkpoint's location, and then scans the segments, the newest first.
-func searchRetainedStore(ctx context.Context, directory string, id RecordID) (found record) {
-	var source location
-	visitFileRecords(ctx, filepath.Join(directory, checkpointName), 0, func(next record) bool {
-		if next.getKind() == pageKind && next.getRangeID() == id.Range && len(next.getBody())%entryBytes == 1 {
-			for encoded := range slices.Chunk(next.getBody()[1:], entryBytes) {
-				if e, err := decodeEntry(encoded); err == nil && id.matchesEntry(&e) {
-					source = location(e.location)
+func searchRetainedStore(ctx context.Context, directory string, id RecordID) (found record.Record) {
+	var source record.Location
+	visitFileRecords(ctx, filepath.Join(directory, checkpointName), 0, func(next record.Record) bool {
+		if next.GetKind() == record.PageKind && next.GetRangeID() == id.Range && len(next.GetBody())%index.EntryBytes == 1 {
+			for encoded := range slices.Chunk(next.GetBody()[1:], index.EntryBytes) {
+				if e, err := index.DecodeEntry(encoded); err == nil && id.matchesEntry(&e) {
+					source = record.Location(e.Location)
 				}
 			}
 		}
@@ -45,10 +47,10 @@ func searchRetainedStore(ctx context.Context, directory string, id RecordID) (fo
 	files, _ := os.ReadDir(directory) // An operator may have deleted it.
 	for _, isScan := range []bool{false, true} {
 		for _, file := range slices.Backward(files) {
-			if parsed, isSegment := parseSegmentName(file.Name()); found != nil || !isSegment || !isScan && parsed.segmentIndex != source.getSegmentIndex() {
+			if parsed, isSegment := parseSegmentName(file.Name()); found != nil || !isSegment || !isScan && parsed.segmentIndex != source.GetSegmentIndex() {
 				continue
 			}
-			visitFileRecords(ctx, filepath.Join(directory, file.Name()), source.getOffset(), func(next record) bool {
+			visitFileRecords(ctx, filepath.Join(directory, file.Name()), source.GetOffset(), func(next record.Record) bool {
 				if id.isOriginal(next) {
 					found = slices.Clone(next)
 				}
@@ -62,17 +64,17 @@ func searchRetainedStore(ctx context.Context, directory string, id RecordID) (fo
 
 // visitFileRecords calls visit for the valid records from offset on, until it returns false. It continues after a
 // damaged record whose size is intact.
-func visitFileRecords(ctx context.Context, path string, offset int64, visit func(record) bool) {
+func visitFileRecords(ctx context.Context, path string, offset int64, visit func(record.Record) bool) {
 	file, err := os.Open(path)
 	if err != nil {
 		return
 	}
 	defer file.Close()
-	for reader := (recordReader{file: file, offset: offset}); ctx.Err() == nil; {
-		next, err := reader.readRecord()
-		if errors.Is(err, errInvalidRecord) && reader.hasBufferedRecord() {
-			size := max(binary.LittleEndian.Uint32(reader.unread[4:]), 1)
-			reader.unread, reader.offset = reader.unread[size:], reader.offset+int64(size)
+	for reader := (record.Reader{File: file, Offset: offset}); ctx.Err() == nil; {
+		next, err := reader.ReadRecord()
+		if errors.Is(err, record.ErrInvalidRecord) && reader.HasBufferedRecord() {
+			size := max(binary.LittleEndian.Uint32(reader.Unread[4:]), 1)
+			reader.Unread, reader.Offset = reader.Unread[size:], reader.Offset+int64(size)
 		} else if err != nil || !visit(next) {
 			return
 		}

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 // Salvage opens a store that Open refuses as corrupt, with every synced update. It replaces a damaged checkpoint by its
@@ -60,7 +61,7 @@ func (s *Store) excludeFromReplay(damaged *segment) error {
 
 // handleScanError tolerates damage that a background scan of a log segment has met, because the index in memory is intact.
 func (s *Store) handleScanError(scanned *segment, err error) error {
-	if !errors.Is(err, errInvalidRecord) {
+	if !errors.Is(err, record.ErrInvalidRecord) {
 		return err
 	}
 	s.writeMutex.Lock()

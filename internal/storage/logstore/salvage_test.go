@@ -11,6 +11,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 	"github.com/leasekv/leasekv/internal/storage/storagetest"
 )
 
@@ -94,7 +95,7 @@ func TestSalvagedStoreOpensAfterCheckpoint(t *testing.T) {
 	h.writeRedundancy()
 	_, err := h.store.segments[0].file.WriteAt([]byte("damage"), 100)
 	require.NoError(t, err)
-	require.Error(t, errors.Join(h.store.recordFailure("read", errInvalidRecord), h.store.Close()))
+	require.Error(t, errors.Join(h.store.recordFailure("read", record.ErrInvalidRecord), h.store.Close()))
 	_, err = openTestStore(h.fileSystem, true)
 	require.ErrorIs(t, err, storage.ErrCorrupt)
 	require.ErrorContains(t, err, damageReportName+" reports")
@@ -266,8 +267,8 @@ func (w *workload) requireIndexOfPrefix(t *testing.T, store *Store, description 
 		expected[target], _, _ = strings.Cut(stored, "/")
 	}
 	for next := range store.iterateAllEntries() {
-		if !location(next.location).isTombstone() {
-			actual[indexKey{next.rangeID, next.getFingerprint()}] = strconv.FormatUint(next.version, 10)
+		if !record.Location(next.Location).IsTombstone() {
+			actual[indexKey{next.rangeID, next.GetFingerprint()}] = strconv.FormatUint(next.Version, 10)
 		}
 	}
 	require.Equal(t, expected, actual, description)

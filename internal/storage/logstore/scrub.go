@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 const (
@@ -24,11 +25,11 @@ func (s *Store) scrubAdjacentRecords(holder *segment, offset int64) {
 	var neighbors []rangeEntry
 	y := s.newYielder()
 	for next := range s.iterateAllEntries() {
-		if source := location(next.location); source.getSegmentIndex() == holder.segmentIndex && max(source.getOffset()-offset, offset-source.getOffset()) <= scrubDistanceBytes {
+		if source := record.Location(next.Location); source.GetSegmentIndex() == holder.segmentIndex && max(source.GetOffset()-offset, offset-source.GetOffset()) <= scrubDistanceBytes {
 			neighbors = append(neighbors, next)
 		}
 	}
-	slices.SortFunc(neighbors, func(left, right rangeEntry) int { return cmp.Compare(left.location, right.location) })
+	slices.SortFunc(neighbors, func(left, right rangeEntry) int { return cmp.Compare(left.Location, right.Location) })
 	var repairs errgroup.Group
 	var hasFailed atomic.Bool
 	var buffer []byte
@@ -37,8 +38,8 @@ func (s *Store) scrubAdjacentRecords(holder *segment, offset int64) {
 		if hasFailed.Load() || s.isClosing() {
 			break
 		}
-		source := location(next.location)
-		buffer = slices.Grow(buffer[:0], source.getSize())[:source.getSize()]
+		source := record.Location(next.Location)
+		buffer = slices.Grow(buffer[:0], source.GetSize())[:source.GetSize()]
 		if y.addWork(len(buffer)); errors.Is(s.readWrite(next.rangeID, holder, source, buffer, new(storage.Write)), storage.ErrCorrupt) {
 			repairs.Go(func() error {
 				hasFailed.CompareAndSwap(false, s.repairRecord(next.rangeID, holder, source) == nil && s.findIndexOfRecord(&next, holder) != nil)

@@ -11,6 +11,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 const (
@@ -21,17 +22,8 @@ const (
 	maxSegmentBytes = 64 << 20
 )
 
-// logAddress orders the bytes of the log: segment number, then offset.
-type logAddress uint64
-
-func (a logAddress) getNumber() uint64 { return uint64(a) >> offsetBits }
-
-func (a logAddress) String() string {
-	return fmt.Sprintf("offset %d of segment %d", a&(1<<offsetBits-1), a.getNumber())
-}
-
 // segment is a file of records: a part of the log, or a cold segment, which garbage collection fills and replay does
-// not read. Numbers ascend in the order of creation. A slot is reused once its segment is deleted.
+// not read. Numbers ascend in the order of creation. A segment index is reused once its segment is deleted.
 type segment struct {
 	isCold       bool
 	number       uint64
@@ -56,11 +48,11 @@ func parseSegmentName(name string) (parsed *segment, isSegment bool) {
 	var extension string
 	_, err := fmt.Sscanf(name, segmentNameFormat, &parsed.number, &parsed.segmentIndex, &extension)
 	parsed.isCold = extension == coldExtension
-	return parsed, err == nil && parsed.getName() == name && parsed.segmentIndex >= 0 && parsed.segmentIndex < maxSegmentCount
+	return parsed, err == nil && parsed.getName() == name && parsed.segmentIndex >= 0 && parsed.segmentIndex < record.MaxSegmentCount
 }
 
-func (g *segment) getAddress(offset int64) logAddress {
-	return logAddress(g.number<<offsetBits) + logAddress(offset)
+func (g *segment) getAddress(offset int64) record.LogAddress {
+	return record.LogAddress(g.number<<record.OffsetBits) + record.LogAddress(offset)
 }
 
 func (g *segment) releaseReference() error {
@@ -71,17 +63,17 @@ func (g *segment) releaseReference() error {
 }
 
 // readWrite reads the record at source into encoded, which has its size, and verifies it.
-func (s *Store) readWrite(rangeID topology.RangeID, holder *segment, source location, encoded record, write *storage.Write) error {
-	_, isMiss, err := readPolling(holder.file, encoded, source.getOffset(), s.options.ShouldYield)
+func (s *Store) readWrite(rangeID topology.RangeID, holder *segment, source record.Location, encoded record.Record, write *storage.Write) error {
+	_, isMiss, err := readPolling(holder.file, encoded, source.GetOffset(), s.options.ShouldYield)
 	if isMiss {
 		s.diskPrefetchCount.Store(diskPrefetchesPerMiss)
 	}
 	if errors.Is(err, io.EOF) {
-		err = errInvalidRecord
+		err = record.ErrInvalidRecord
 	} else if err == nil {
-		err = encoded.verifyWrite(rangeID, source, write)
+		err = encoded.VerifyWrite(rangeID, source, write)
 	}
-	return holder.wrapError(source.getOffset(), err)
+	return holder.wrapError(source.GetOffset(), err)
 }
 
 func (g *segment) wrapError(offset int64, err error) error {
@@ -127,7 +119,7 @@ func (s *Store) deleteSegment(deleted *segment) error {
 
 func (s *Store) getActiveSegment() *segment { return s.segments[len(s.segments)-1] }
 
-func (s *Store) getEndAddress() logAddress {
+func (s *Store) getEndAddress() record.LogAddress {
 	if len(s.segments) == 0 {
 		return 0
 	}
@@ -157,16 +149,16 @@ func (s *Store) getRemainingBytes(active *segment) int64 {
 func (s *Store) createSegment(isCold bool) (*segment, error) {
 	created := &segment{isCold: isCold, number: s.lastSegmentNumber + 1}
 	for s.segmentTable[created.segmentIndex].Load() != nil {
-		if created.segmentIndex++; created.segmentIndex == maxSegmentCount {
-			return nil, fmt.Errorf("the store has reached the maximum of %d segments", maxSegmentCount)
+		if created.segmentIndex++; created.segmentIndex == record.MaxSegmentCount {
+			return nil, fmt.Errorf("the store has reached the maximum of %d segments", record.MaxSegmentCount)
 		}
 	}
 	if err := s.openSegment(created, os.O_CREATE|os.O_TRUNC); err != nil {
 		return nil, err
 	}
-	created.size, s.segmentBytes = ownerRecordBytes, s.segmentBytes+ownerRecordBytes
+	created.size, s.segmentBytes = record.OwnerRecordBytes, s.segmentBytes+record.OwnerRecordBytes
 	if !isCold {
-		s.backlogBytes.Add(ownerRecordBytes)
+		s.backlogBytes.Add(record.OwnerRecordBytes)
 	}
 	_, err := created.file.WriteAt(s.appendOwner(nil), 0)
 	return created, err
@@ -188,7 +180,7 @@ func (s *Store) startSegment() error {
 		return err
 	}
 	s.checkpointSignal.notify()
-	_, err := s.appendRecords(appendIntegerRecord(nil, segmentStartKind, uint64(endAddress), previous.digest))
+	_, err := s.appendRecords(record.AppendIntegerRecord(nil, record.SegmentStartKind, uint64(endAddress), previous.digest))
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 // A staging file has an owner record and then the staged updates of one range, encoded as in the log. It is a redo log: it is
@@ -55,10 +56,10 @@ func (s *Store) appendStagedUpdate(update *storage.Update) error {
 		s.stagingFiles[update.Range], buffer = &stagingFile{File: file}, s.appendOwner(nil)
 	}
 	file, header := s.stagingFiles[update.Range], newUpdateHeader(update)
-	header.writeCount = uint32(len(update.Writes))
-	buffer = header.appendTo(buffer)
+	header.WriteCount = uint32(len(update.Writes))
+	buffer = header.AppendTo(buffer)
 	for index := range update.Writes {
-		buffer = appendWrite(buffer, update.Range, &update.Writes[index])
+		buffer = record.AppendWrite(buffer, update.Range, &update.Writes[index])
 	}
 	if _, err := file.WriteAt(buffer, file.size); err != nil {
 		return err
@@ -99,13 +100,13 @@ var errUnusableStagingFile = errors.New("the staging file is incomplete, damaged
 
 // visitStagedUpdates returns nil only if visit has accepted every update, up to the one with Applied.
 func (s *Store) visitStagedUpdates(file disk.File, visit func(storage.Update) error) error {
-	reader := &recordReader{file: file}
-	owner, err := reader.readRecord()
-	if err == nil && (!owner.isOwner() || storage.DecodeOwner(owner.getBody()).InstanceID != s.getInstanceID()) {
+	reader := &record.Reader{File: file}
+	owner, err := reader.ReadRecord()
+	if err == nil && (!owner.IsOwner() || storage.DecodeOwner(owner.GetBody()).InstanceID != s.getInstanceID()) {
 		return errUnusableStagingFile
 	}
 	for update := (storage.Update{}); err == nil && update.Applied == (storage.Position{}); {
-		if update, err = reader.readUpdate(); err != nil {
+		if update, err = reader.ReadUpdate(); err != nil {
 			break
 		}
 		if err := visit(update); err != nil {
@@ -116,26 +117,6 @@ func (s *Store) visitStagedUpdates(file disk.File, visit func(storage.Update) er
 		return errUnusableStagingFile
 	}
 	return err
-}
-
-// readUpdate reads an update header and its writes. The result refers to none of the reader's memory.
-func (r *recordReader) readUpdate() (storage.Update, error) {
-	next, err := r.readRecord()
-	if err != nil {
-		return storage.Update{}, err
-	}
-	header, err := next.decodeUpdate()
-	update := storage.Update{
-		Range: header.rangeID, Clear: header.isClear, TombstoneFloor: header.tombstoneFloor, Applied: header.state.Applied, Metadata: header.state.Metadata,
-	}
-	for err == nil && len(update.Writes) < int(header.writeCount) {
-		var write storage.Write
-		if next, err = r.readRecord(); err == nil {
-			err = record(bytes.Clone(next)).decodeWrite(&write)
-		}
-		update.Writes = append(update.Writes, write)
-	}
-	return update, err
 }
 
 // recoverStagingFiles finishes the commit that a crash has interrupted, and removes the staging files among names.

@@ -27,6 +27,9 @@ import (
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/capacity"
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore/cache"
+	"github.com/leasekv/leasekv/internal/storage/logstore/index"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 // Options configures a Store.
@@ -91,10 +94,10 @@ type Store struct {
 	fileSystem   disk.FileSystem
 	directory    string
 	hashKey      [2]uint64
-	cache        *recordCache
+	cache        *cache.Cache
 	ranges       [topology.SlotCount]atomic.Pointer[rangeIndex]
 	rangeLimit   atomic.Uint32 // Above every range that has been written.
-	segmentTable [maxSegmentCount]atomic.Pointer[segment]
+	segmentTable [record.MaxSegmentCount]atomic.Pointer[segment]
 	failure      atomic.Pointer[error]
 	// diskPrefetchCount is the number of further calls of PrefetchKeys that start disk reads.
 	diskPrefetchCount atomic.Int32
@@ -112,7 +115,7 @@ type Store struct {
 	segments          []*segment // The log, ascending. The last one is active.
 	coldSegments      []*segment
 	lastSegmentNumber uint64
-	segmentLiveBytes  [maxSegmentCount]int64
+	segmentLiveBytes  [record.MaxSegmentCount]int64
 	// liveBytes counts the records that the index refers to, and segmentBytes the files.
 	liveBytes, segmentBytes   int64
 	entryCount, metadataBytes int64
@@ -124,7 +127,7 @@ type Store struct {
 	slowCursorSeenAt time.Time
 	recentWrites     decayingSum // In bytes.
 	writeBuffer      []byte
-	entryBuffer      []entry
+	entryBuffer      []index.Entry
 	batchWrites      []batchWrite
 	logYielder       yielder
 
@@ -132,8 +135,8 @@ type Store struct {
 	batchMutex sync.Mutex
 
 	syncMutex          sync.Mutex
-	syncedAddress      logAddress
-	durableMarkAddress logAddress // The sync mark has at least this address after a power loss.
+	syncedAddress      record.LogAddress
+	durableMarkAddress record.LogAddress // The sync mark has at least this address after a power loss.
 	syncMarkFile       disk.File
 
 	hintedNumber uint64 // Of the last segment that needs no further hint.
@@ -176,14 +179,14 @@ func Open(directory string, options Options) (*Store, error) {
 		options: options, fileSystem: options.getFileSystem(), directory: directory, stagingFiles: map[topology.RangeID]*stagingFile{},
 		writebackSignal: make(signal, 1), hintSignal: make(signal, 1), checkpointSignal: make(signal, 1), collectionSignal: make(signal, 1),
 		summarySignal: make(signal, 1), closing: make(chan struct{}), cursorOpenTimes: map[*cursor]time.Time{},
-		repairs:  repairState{records: map[logAddress]*replacement{}, fetchedBytes: semaphore.NewWeighted(maxFetchedBytes)},
+		repairs:  repairState{records: map[record.LogAddress]*replacement{}, fetchedBytes: semaphore.NewWeighted(maxFetchedBytes)},
 		failures: make(chan error, 1), backgroundRepairs: backgroundRepairs{semaphore: make(chan struct{}, maxConcurrentRepairCount)},
 	}
 	for _, y := range []*yielder{&s.logYielder, &s.hintYielder, &s.summaries.yielder, &s.checkpointYielder, &s.purgeYielder, &s.collector.yielder} {
 		*y = s.newYielder()
 	}
 	var err error
-	if s.cache, err = newRecordCache(options.CacheBytes + options.SharedBytes); err == nil {
+	if s.cache, err = cache.NewCache(options.CacheBytes + options.SharedBytes); err == nil {
 		err = s.recoverState()
 	}
 	if err != nil {
@@ -202,14 +205,14 @@ func Open(directory string, options Options) (*Store, error) {
 			return s.copyCheckpointIfDue()
 		})
 		s.startWorker("collect garbage", s.collectionSignal, s.collectGarbage)
-		s.startWorker("populate cache", s.cache.growthSignal, s.populateCache)
+		s.startWorker("populate cache", s.cache.GetGrowthSignal(), func() error { s.cache.PopulateRing(s.isClosing); return nil })
 		s.startWorker("purge tombstones", nil, func() error { return s.purgeOldTombstones(time.Now()) })
 	}
 	return s, nil
 }
 
 // startWorker calls work at once, at each signal and every minute, until the store closes or fails.
-func (s *Store) startWorker(operation string, wakeup signal, work func() error) {
+func (s *Store) startWorker(operation string, wakeup <-chan struct{}, work func() error) {
 	s.workers.Go(func() {
 		ticker := time.NewTicker(time.Minute)
 		defer ticker.Stop()
@@ -235,12 +238,12 @@ func (s *Store) isClosing() bool {
 
 func (s *Store) getPath(name string) string { return filepath.Join(s.directory, name) }
 
-func (s *Store) getFingerprint(key []byte) fingerprint {
+func (s *Store) getFingerprint(key []byte) index.Fingerprint {
 	keyed := siphash.Hash(s.hashKey[0], s.hashKey[1], key)
-	return fingerprint{hash: storage.GetScanPosition(key)<<16 | keyed&0xffff | 1, check: uint32(keyed >> 32)}
+	return index.Fingerprint{Hash: storage.GetScanPosition(key)<<16 | keyed&0xffff | 1, Check: uint32(keyed >> 32)}
 }
 
-// getRange returns nil if the range is empty or rangeID is invalid.
+// getRange returns nil if the range is empty or RangeID is invalid.
 func (s *Store) getRange(rangeID topology.RangeID) *rangeIndex {
 	if rangeID >= topology.SlotCount {
 		return nil
@@ -283,8 +286,8 @@ func (s *Store) LoadRanges() (map[topology.RangeID]storage.RangeState, error) {
 	defer s.writeMutex.Unlock()
 	states := map[topology.RangeID]storage.RangeState{}
 	for rangeID := range s.getRangeLimit() {
-		if index := s.getRange(rangeID); index != nil && (index.state.Applied != storage.Position{} || index.state.Metadata != nil) {
-			states[rangeID] = index.state
+		if storedRange := s.getRange(rangeID); storedRange != nil && (storedRange.state.Applied != storage.Position{} || storedRange.state.Metadata != nil) {
+			states[rangeID] = storedRange.state
 		}
 	}
 	return states, nil
@@ -292,8 +295,8 @@ func (s *Store) LoadRanges() (map[topology.RangeID]storage.RangeState, error) {
 
 // CountKeys implements storage.Store.
 func (s *Store) CountKeys(rangeID topology.RangeID) int64 {
-	if index := s.getRange(rangeID); index != nil {
-		return index.keyCount.Load()
+	if storedRange := s.getRange(rangeID); storedRange != nil {
+		return storedRange.keyCount.Load()
 	}
 	return 0
 }

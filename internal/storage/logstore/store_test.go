@@ -19,6 +19,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 	"github.com/leasekv/leasekv/internal/storage/storagetest"
 )
 
@@ -115,7 +116,7 @@ func TestDiskSpaceIsBounded(t *testing.T) {
 
 // TestCollectionAcrossReadChunks has victims that refill the reader's buffer while candidates refer to it.
 func TestCollectionAcrossReadChunks(t *testing.T) {
-	store, err := Open(testDirectory, Options{FileSystem: storagetest.NewFileSystem(), minSegmentBytes: 4 * readChunkBytes, isManual: true})
+	store, err := Open(testDirectory, Options{FileSystem: storagetest.NewFileSystem(), minSegmentBytes: 4 * record.ReadChunkBytes, isManual: true})
 	require.NoError(t, err)
 	random, values := rand.New(rand.NewPCG(0, 0)), make([][]byte, 400)
 	for version := range uint64(2000) {
@@ -207,7 +208,7 @@ func TestGetDoesNotAllocate(t *testing.T) {
 			}
 		})
 		storagetest.RequireEqual(t, "allocation count", allocationCount, 0)
-		storagetest.RequireEqual(t, "whether the record is cached", store.cache.head.Load() > uint64(len(store.cache.ring)), cacheBytes > 0)
+		storagetest.RequireEqual(t, "whether the record is cached", store.cache.GetInsertedBytes() > 0, cacheBytes > 0)
 		require.NoError(t, store.Close())
 	}
 }
@@ -215,7 +216,7 @@ func TestGetDoesNotAllocate(t *testing.T) {
 func TestOpenRefusesOtherFormats(t *testing.T) {
 	for name, expected := range map[string]string{"MANIFEST-000001": "not a file of this storage engine", checkpointName: "version is 3, but this program supports 1 to 2"} {
 		directory := t.TempDir()
-		require.NoError(t, os.WriteFile(filepath.Join(directory, name), appendIntegerRecord(nil, checkpointStartKind, 3), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), record.AppendIntegerRecord(nil, record.CheckpointStartKind, 3), 0o600))
 		if _, err := Open(directory, Options{}); err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), storage.ErrCorrupt.Error()) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
@@ -224,7 +225,7 @@ func TestOpenRefusesOtherFormats(t *testing.T) {
 
 func TestOversizedWriteIsRefused(t *testing.T) {
 	store := newHarness(t, true).store
-	if err := applyWrite(store, 0, storage.Record{Value: make([]byte, maxWriteBytes), Exists: true}); err == nil || !strings.Contains(err.Error(), "above the maximum") {
+	if err := applyWrite(store, 0, storage.Record{Value: make([]byte, record.MaxWriteBytes), Exists: true}); err == nil || !strings.Contains(err.Error(), "above the maximum") {
 		t.Fatalf("error is %v, expected the size limit", err)
 	}
 	require.NoError(t, applyWrite(store, 0, storage.Record{Value: make([]byte, 1<<20), Exists: true}))
@@ -240,7 +241,7 @@ func TestSupersededWritesAreOmitted(t *testing.T) {
 	}
 	initialBytes := h.store.segmentBytes
 	require.NoError(t, h.store.Apply(updates))
-	expectedBytes := len(updates)*updateHeaderBytes + 2*getWriteSize(&updates[0].Writes[0])
+	expectedBytes := len(updates)*record.UpdateHeaderBytes + 2*record.GetWriteSize(&updates[0].Writes[0])
 	storagetest.RequireEqual(t, "appended bytes", h.store.segmentBytes-initialBytes, int64(expectedBytes))
 	for range 2 {
 		for _, expected := range []storage.Update{updates[1], updates[3]} {
@@ -283,7 +284,7 @@ func TestRangeSizesFollowOverwritesAndDeletes(t *testing.T) {
 	require.NoError(t, applyWrite(h.store, 0, storage.Record{Version: 2}))
 	require.NoError(t, applyWrite(h.store, 1, storage.Record{Version: 3, Exists: true}))
 	for range 2 {
-		require.Equal(t, []int64{int64(writeHeaderBytes + len(getKey(1))), 0}, h.store.GetRangeSizes(2))
+		require.Equal(t, []int64{int64(record.WriteHeaderBytes + len(getKey(1))), 0}, h.store.GetRangeSizes(2))
 		h.Restart()
 	}
 }

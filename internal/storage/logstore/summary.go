@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 // A summary file has the effect of the durable part of a replayed log segment on the index, so that Salvage can continue
@@ -24,15 +25,15 @@ func (g *segment) getSummaryName() string {
 
 // summaryRecord covers the log from start to end. The first one of a file starts at the end of the previous segment.
 type summaryRecord struct {
-	start, end logAddress
-	encoded    record
+	start, end record.LogAddress
+	encoded    record.Record
 }
 
 // summaryWriter is the state of writeSummaries.
 type summaryWriter struct {
-	endAddress logAddress // The log before it needs no further summary.
-	fileSize   int64      // Of the summary of endAddress's segment.
-	reader     recordReader
+	endAddress record.LogAddress // The log before it needs no further summary.
+	fileSize   int64             // Of the summary of endAddress's segment.
+	reader     record.Reader
 	buffer     []byte
 	yielder    yielder
 }
@@ -45,15 +46,15 @@ func (s *Store) iterateSummary(summarized *segment) iter.Seq[summaryRecord] {
 			return
 		}
 		defer file.Close()
-		reader := recordReader{file: file, maxRecordBytes: 2 * maxUpdateBytes}
-		if owner, _ := reader.readRecord(); !owner.isOwner() || storage.DecodeOwner(owner.getBody()).InstanceID != s.getInstanceID() {
+		reader := record.Reader{File: file, MaxRecordBytes: 2 * record.MaxUpdateBytes}
+		if owner, _ := reader.ReadRecord(); !owner.IsOwner() || storage.DecodeOwner(owner.GetBody()).InstanceID != s.getInstanceID() {
 			return
 		}
 		for {
 			var start, end uint64
-			next, err := reader.readRecord()
-			if err != nil || next.decodeIntegers(summaryKind, &start, &end) != nil || logAddress(end) > summarized.getAddress(summarized.size) ||
-				!yield(summaryRecord{logAddress(start), logAddress(end), next}) {
+			next, err := reader.ReadRecord()
+			if err != nil || next.DecodeIntegers(record.SummaryKind, &start, &end) != nil || record.LogAddress(end) > summarized.getAddress(summarized.size) ||
+				!yield(summaryRecord{record.LogAddress(start), record.LogAddress(end), next}) {
 				return
 			}
 		}
@@ -62,7 +63,7 @@ func (s *Store) iterateSummary(summarized *segment) iter.Seq[summaryRecord] {
 
 // inferSyncedAddress replaces an invalid sync mark. A summary covers only durable log. The copy of the checkpoint may
 // be outdated after a downgrade, and then its replay does not reach the last segment.
-func (s *Store) inferSyncedAddress() (syncedAddress logAddress) {
+func (s *Store) inferSyncedAddress() (syncedAddress record.LogAddress) {
 	for _, replayed := range s.getSegmentsFrom(s.firstReplayedNumber) {
 		if s.options.usesCheckpointCopy {
 			syncedAddress = replayed.getAddress(1)
@@ -76,13 +77,13 @@ func (s *Store) inferSyncedAddress() (syncedAddress logAddress) {
 
 // replaySummary applies the summary record that continues the log at validEnd, and moves reader to its end.
 // It may repeat batches before validEnd, as replay does after a checkpoint.
-func (s *Store) replaySummary(damaged *segment, validEnd logAddress, reader *recordReader) (isApplied bool, _ error) {
+func (s *Store) replaySummary(damaged *segment, validEnd record.LogAddress, reader *record.Reader) (isApplied bool, _ error) {
 	if !s.options.isSalvaging {
 		return false, nil
 	}
 	for next := range s.iterateSummary(damaged) {
-		if next.start <= validEnd && validEnd < next.end && next.end.getNumber() == damaged.number {
-			s.lastDamagedNumber, reader.offset, reader.unread = damaged.number, int64(next.end-damaged.getAddress(0)), nil
+		if next.start <= validEnd && validEnd < next.end && next.end.GetNumber() == damaged.number {
+			s.lastDamagedNumber, reader.Offset, reader.Unread = damaged.number, int64(next.end-damaged.getAddress(0)), nil
 			return true, s.applyHint(next.encoded, &replayedBatch{segmentIndex: damaged.segmentIndex})
 		}
 	}
@@ -96,22 +97,22 @@ func (s *Store) writeSummaries() error {
 	s.syncMutex.Unlock()
 	for w := &s.summaries; w.endAddress < syncedAddress && s.hasSpace(s.options.DiskReserveBytes/2); {
 		s.writeMutex.Lock()
-		next := s.getSegmentsFrom(max(w.endAddress.getNumber(), s.firstReplayedNumber))[0]
+		next := s.getSegmentsFrom(max(w.endAddress.GetNumber(), s.firstReplayedNumber))[0]
 		next.referenceCount.Add(1) // A checkpoint may make it collectable meanwhile.
 		endAddress, remainingBytes := min(next.getAddress(next.size), syncedAddress), s.countSealedBytes(next.number)
 		isDamaged := next.number <= s.lastDamagedNumber // Its summary could not be written again.
 		s.writeMutex.Unlock()
-		if next.number > syncedAddress.getNumber() || s.isClosing() && remainingBytes > 2*maxSegmentBytes {
+		if next.number > syncedAddress.GetNumber() || s.isClosing() && remainingBytes > 2*maxSegmentBytes {
 			return next.releaseReference()
 		}
 		w.endAddress = max(w.endAddress, next.getAddress(0))
-		isSealed := next.number < syncedAddress.getNumber()
+		isSealed := next.number < syncedAddress.GetNumber()
 		var err error
 		if !isDamaged && (!isSealed || w.endAddress > next.getAddress(0) || !s.hasCompleteSummary(next)) {
 			err = s.extendSummary(next, endAddress)
 		}
 		if isSealed || isDamaged || err != nil {
-			w.endAddress = next.getAddress(1 << offsetBits)
+			w.endAddress = next.getAddress(1 << record.OffsetBits)
 		}
 		if err := errors.Join(s.handleScanError(next, err), next.releaseReference()); err != nil {
 			return err
@@ -130,15 +131,15 @@ func (s *Store) hasCompleteSummary(sealed *segment) bool {
 }
 
 // extendSummary covers the segment up to endAddress, which is the durable end of a batch.
-func (s *Store) extendSummary(source *segment, endAddress logAddress) error {
+func (s *Store) extendSummary(source *segment, endAddress record.LogAddress) error {
 	w, flags := &s.summaries, 0
-	w.reader.resetTo(s.newSequentialReader(source, &w.yielder))
-	w.reader.offset, w.reader.chunkBytes, w.buffer = int64(w.endAddress-source.getAddress(0)), yieldBytes, w.buffer[:0]
+	w.reader.ResetTo(s.newSequentialReader(source, &w.yielder))
+	w.reader.Offset, w.reader.ChunkBytes, w.buffer = int64(w.endAddress-source.getAddress(0)), yieldBytes, w.buffer[:0]
 	startAddress := uint64(w.endAddress)
-	if w.reader.offset == 0 {
-		first, err := w.reader.readAfterOwner()
+	if w.reader.Offset == 0 {
+		first, err := w.reader.ReadAfterOwner()
 		if err == nil {
-			err = first.decodeIntegers(segmentStartKind, &startAddress)
+			err = first.DecodeIntegers(record.SegmentStartKind, &startAddress)
 		}
 		if err != nil {
 			return source.wrapError(0, err)
@@ -154,15 +155,15 @@ func (s *Store) extendSummary(source *segment, endAddress logAddress) error {
 		return err
 	}
 	defer file.Close()
-	for endOffset := int64(endAddress - source.getAddress(0)); logAddress(startAddress) < endAddress; w.buffer = w.buffer[:0] {
+	for endOffset := int64(endAddress - source.getAddress(0)); record.LogAddress(startAddress) < endAddress; w.buffer = w.buffer[:0] {
 		start := len(w.buffer)
-		w.buffer = appendIntegers(beginRecord(w.buffer, summaryKind, 0), startAddress, 0)
+		w.buffer = record.AppendIntegers(record.BeginRecord(w.buffer, record.SummaryKind, 0), startAddress, 0)
 		if w.buffer, err = s.appendIndexChanges(w.buffer, source, &w.reader, endOffset, summaryRecordBytes); err != nil {
 			return err
 		}
-		startAddress = uint64(source.getAddress(w.reader.offset))
-		appendIntegers(w.buffer[:start+hintHeaderBytes-8], startAddress)
-		finishRecord(w.buffer[start:])
+		startAddress = uint64(source.getAddress(w.reader.Offset))
+		record.AppendIntegers(w.buffer[:start+hintHeaderBytes-8], startAddress)
+		record.FinishRecord(w.buffer[start:])
 		if err := w.yielder.writeAt(file, w.buffer, w.fileSize); err != nil {
 			return err
 		}

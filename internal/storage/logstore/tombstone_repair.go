@@ -4,6 +4,7 @@ import (
 	"log/slog"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 // The index has no keys, so a damaged tombstone that the other stores have purged can only be purged too. Another store's
@@ -11,21 +12,21 @@ import (
 
 // encodeTombstoneFloor returns nil unless the floor of the range covers id.
 func (s *Store) encodeTombstoneFloor(id RecordID) [][]byte {
-	index := s.getRange(id.Range)
-	if index == nil || index.tombstoneFloor.Load() < id.Version {
+	storedRange := s.getRange(id.Range)
+	if storedRange == nil || storedRange.tombstoneFloor.Load() < id.Version {
 		return nil
 	}
-	header := updateHeader{rangeID: id.Range, tombstoneFloor: index.tombstoneFloor.Load()}
-	return [][]byte{header.appendTo(nil)}
+	header := record.UpdateHeader{RangeID: id.Range, TombstoneFloor: storedRange.tombstoneFloor.Load()}
+	return [][]byte{header.AppendTo(nil)}
 }
 
 // decodeTombstoneFloor reports whether the unverified bytes are a result of encodeTombstoneFloor for id.
-func (id RecordID) decodeTombstoneFloor(encoded record) (floor uint64, isPurged bool) {
-	if !id.IsTombstone || !encoded.isValid() {
+func (id RecordID) decodeTombstoneFloor(encoded record.Record) (floor uint64, isPurged bool) {
+	if !id.IsTombstone || !encoded.IsValid() {
 		return 0, false
 	}
-	header, err := encoded.decodeUpdate()
-	return header.tombstoneFloor, err == nil && header.rangeID == id.Range && header.tombstoneFloor >= id.Version
+	header, err := encoded.DecodeUpdate()
+	return header.TombstoneFloor, err == nil && header.RangeID == id.Range && header.TombstoneFloor >= id.Version
 }
 
 // purgeDamagedTombstone does nothing if the index no longer has the tombstone. It purges up to otherFloor, since each
@@ -36,11 +37,11 @@ func (s *Store) purgeDamagedTombstone(damaged *rangeEntry, holder *segment, othe
 	if !holder.isCold {
 		err = s.excludeFromReplay(holder)
 	}
-	if index := s.findIndexOfRecord(damaged, holder); err == nil && index != nil {
+	if storedRange := s.findIndexOfRecord(damaged, holder); err == nil && storedRange != nil {
 		// The floor is the version of every absent key, which cannot be read while that exceeds the applied index.
-		if err = s.purgeAtomically(damaged.rangeID, max(damaged.version, min(otherFloor, index.state.Applied.Index))); err == nil {
-			slog.Error("purged a damaged tombstone that another node has purged; check the disk", "path", s.getPath(holder.getName()), "offset", location(damaged.location).getOffset())
-			s.startScrub(holder, location(damaged.location).getOffset())
+		if err = s.purgeAtomically(damaged.rangeID, max(damaged.Version, min(otherFloor, storedRange.state.Applied.Index))); err == nil {
+			slog.Error("purged a damaged tombstone that another node has purged; check the disk", "path", s.getPath(holder.getName()), "offset", record.Location(damaged.Location).GetOffset())
+			s.startScrub(holder, record.Location(damaged.Location).GetOffset())
 		}
 	}
 	return s.recordFailure("purge a damaged tombstone", err)
@@ -48,7 +49,7 @@ func (s *Store) purgeDamagedTombstone(damaged *rangeEntry, holder *segment, othe
 
 // purgeAtomically requires writeMutex. It changes the index in one step, as replay does, and so needs no purgeMutex.
 func (s *Store) purgeAtomically(rangeID topology.RangeID, purgedVersion uint64) error {
-	header := updateHeader{rangeID: rangeID, tombstoneFloor: purgedVersion, purgedVersion: purgedVersion}
+	header := record.UpdateHeader{RangeID: rangeID, TombstoneFloor: purgedVersion, PurgedVersion: purgedVersion}
 	err := s.appendHeader(&header)
 	if err == nil {
 		s.applyHeader(&header)

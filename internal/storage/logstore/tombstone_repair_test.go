@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 func TestSalvagedStoreSurvivesDamagedTombstone(t *testing.T) {
@@ -21,8 +22,8 @@ func TestSalvagedStoreSurvivesDamagedTombstone(t *testing.T) {
 			require.Zero(t, intact.store.entryCount)
 		}
 		damaged.writeRedundancy()
-		source := damaged.store.getRange(0).findEntry(damaged.store.getFingerprint(getKey(0))).getLocation()
-		_, err := damaged.store.segmentTable[source.getSegmentIndex()].Load().file.WriteAt([]byte("damage"), source.getOffset())
+		source := damaged.store.getRange(0).table.FindEntry(damaged.store.getFingerprint(getKey(0))).GetLocation()
+		_, err := damaged.store.segmentTable[source.GetSegmentIndex()].Load().file.WriteAt([]byte("damage"), source.GetOffset())
 		require.NoError(t, err)
 		damaged.store.options.FetchRecords = intact.store.ReadRecords
 		var readErrors []error
@@ -64,8 +65,8 @@ func newHarnessWithDamagedTombstone(t *testing.T) (damaged, purged *harness) {
 }
 
 func (h *harness) damageRecord(keyIndex int) {
-	source := h.store.getRange(0).findEntry(h.store.getFingerprint(getKey(keyIndex))).getLocation()
-	_, err := h.store.segmentTable[source.getSegmentIndex()].Load().file.WriteAt([]byte("damage"), source.getOffset())
+	source := h.store.getRange(0).table.FindEntry(h.store.getFingerprint(getKey(keyIndex))).GetLocation()
+	_, err := h.store.segmentTable[source.GetSegmentIndex()].Load().file.WriteAt([]byte("damage"), source.GetOffset())
 	require.NoError(h.t, err)
 }
 
@@ -118,7 +119,7 @@ func TestDamagedRecordIsNotPurgedWithoutProof(t *testing.T) {
 	for name, removeProof := range map[string]func(damaged, purged *harness){
 		"no reply": func(damaged, _ *harness) { damaged.store.options.FetchRecords = func(RecordID) [][]byte { return nil } },
 		"lower floor": func(damaged, _ *harness) {
-			damaged.store.options.FetchRecords = func(RecordID) [][]byte { return [][]byte{(&updateHeader{tombstoneFloor: 1}).appendTo(nil)} }
+			damaged.store.options.FetchRecords = func(RecordID) [][]byte { return [][]byte{(&record.UpdateHeader{TombstoneFloor: 1}).AppendTo(nil)} }
 		},
 		"value": func(damaged, purged *harness) {
 			damaged.damageRecord(3)

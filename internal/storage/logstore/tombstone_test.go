@@ -10,6 +10,8 @@ import (
 
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore/index"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 // TestChangeDuringPurge requires replay to restore the index that the purge has left. An entry that only replay has
@@ -53,7 +55,7 @@ func addStaleTombstone(t *testing.T, store *Store) {
 	source, _, _ := store.findRecord(0, store.getFingerprint(getKey(0)))
 	require.NoError(t, applyWrite(store, 0, storage.Record{Version: 3, Value: []byte("frozen"), Exists: true}))
 	require.NoError(t, store.Apply([]storage.Update{{TombstoneFloor: 1, Applied: storage.Position{Index: 3}}}))
-	store.putEntry(0, newEntry(store.getFingerprint(getKey(1)), &storage.Write{Record: storage.Record{Version: 1}}, source|tombstoneBit))
+	store.putEntry(0, newEntry(store.getFingerprint(getKey(1)), &storage.Write{Record: storage.Record{Version: 1}}, source|record.TombstoneBit))
 }
 
 func TestCursorRefusesValueAtLocationOfTombstone(t *testing.T) {
@@ -70,7 +72,7 @@ func TestOpenDropsStaleTombstonesOfEarlierRelease(t *testing.T) {
 	path := h.store.getPath(checkpointName)
 	checkpoint, err := disk.ReadFile(h.fileSystem, path)
 	require.NoError(t, err)
-	checkpoint = appendIntegerRecord(checkpoint[:len(checkpoint)-recordHeaderBytes-16], checkpointEndKind, uint64(h.store.getEndAddress()))
+	checkpoint = record.AppendIntegerRecord(checkpoint[:len(checkpoint)-record.HeaderBytes-16], record.CheckpointEndKind, uint64(h.store.getEndAddress()))
 	require.NoError(t, disk.ReplaceFile(h.fileSystem, path, checkpoint, disk.PrivateFileMode))
 	for range 2 {
 		h.Restart()
@@ -86,7 +88,7 @@ func TestCollectionDuringPurge(t *testing.T) {
 	for _, hasHints := range []bool{false, true} {
 		h := newHarness(t, true)
 		require.NoError(t, h.store.Apply([]storage.Update{{Writes: append(
-			buildWrites(1, 4*maxPageKeyCount, storage.Record{Version: 1}),
+			buildWrites(1, 4*index.MaxPageKeyCount, storage.Record{Version: 1}),
 			buildWrites(0, 1, storage.Record{Version: 1, Value: make([]byte, 1<<20), Exists: true})...)}}))
 		require.NoError(t, applyWrite(h.store, 0, storage.Record{Version: 2, Value: []byte("frozen"), Exists: true}))
 		require.NoError(t, h.store.writeCheckpoint(h.store.getActiveSegment().number))

@@ -21,7 +21,7 @@ func (s *Store) GetUsage() capacity.Usage {
 		}
 		s.writeMutex.Unlock()
 	}
-	s.usage.AvailableDiskBytes, s.usage.CacheBytes, s.usage.CacheMissCount = availableBytes, int64(s.cache.usableBytes.Load()), s.cache.missCount.Load()
+	s.usage.AvailableDiskBytes, s.usage.CacheBytes, s.usage.CacheMissCount = availableBytes, int64(s.cache.GetUsableBytes()), s.cache.GetMissCount()
 	return s.usage
 }
 
@@ -51,7 +51,7 @@ func (s *Store) divideSharedMemory(entryCount int64) {
 	}
 	s.indexStepCount = stepCount
 	cacheBytes := sharedBytes * (totalStepCount - stepCount) / totalStepCount
-	s.cache.shrinkTo(s.options.CacheBytes + cacheBytes)
+	s.cache.ShrinkTo(s.options.CacheBytes + cacheBytes)
 	if s.options.RecordSharedBytes != nil {
 		s.options.RecordSharedBytes(cacheBytes)
 	}
@@ -61,8 +61,8 @@ func (s *Store) divideSharedMemory(entryCount int64) {
 func (s *Store) GetRangeSizes(rangeCount int) []int64 {
 	sizes := make([]int64, rangeCount)
 	for rangeID := range sizes {
-		if index := s.ranges[rangeID].Load(); index != nil {
-			sizes[rangeID] = index.keyBytes.Load()
+		if storedRange := s.ranges[rangeID].Load(); storedRange != nil {
+			sizes[rangeID] = storedRange.keyBytes.Load()
 		}
 	}
 	return sizes

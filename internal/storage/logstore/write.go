@@ -6,9 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/base/cpucache"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/logstore/cache"
+	"github.com/leasekv/leasekv/internal/storage/logstore/index"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 // maxBatchBytes ends a write call, and so bounds the write buffer.
@@ -59,16 +61,16 @@ func (s *Store) appendUpdates(updates []storage.Update) (delay time.Duration, _ 
 func validateSizes(updates []storage.Update) (totalBytes int64, _ error) {
 	for index := range updates {
 		update := &updates[index]
-		updateBytes := updateHeaderBytes + len(update.Metadata)
+		updateBytes := record.UpdateHeaderBytes + len(update.Metadata)
 		for writeIndex := range update.Writes {
 			write := &update.Writes[writeIndex]
-			if updateBytes += getWriteSize(write); len(write.Key) > maxKeyBytes || getWriteSize(write) > maxWriteBytes {
+			if updateBytes += record.GetWriteSize(write); len(write.Key) > record.MaxKeyBytes || record.GetWriteSize(write) > record.MaxWriteBytes {
 				return 0, fmt.Errorf("a write has %d bytes of key and %d in total, above the maximum %d or %d",
-					len(write.Key), getWriteSize(write), maxKeyBytes, maxWriteBytes)
+					len(write.Key), record.GetWriteSize(write), record.MaxKeyBytes, record.MaxWriteBytes)
 			}
 		}
-		if totalBytes += int64(updateBytes); updateBytes > maxUpdateBytes {
-			return 0, fmt.Errorf("an update of range %d has %d bytes, above the maximum %d", update.Range, updateBytes, maxUpdateBytes)
+		if totalBytes += int64(updateBytes); updateBytes > record.MaxUpdateBytes {
+			return 0, fmt.Errorf("an update of range %d has %d bytes, above the maximum %d", update.Range, updateBytes, record.MaxUpdateBytes)
 		}
 	}
 	return totalBytes, storage.ValidateUpdates(updates)
@@ -83,10 +85,10 @@ func (s *Store) prepareAppend() ([]byte, error) {
 	return s.writeBuffer[:0], err
 }
 
-func newUpdateHeader(update *storage.Update) updateHeader {
-	return updateHeader{
-		rangeID: update.Range, isClear: update.Clear, tombstoneFloor: update.TombstoneFloor,
-		state: storage.RangeState{Applied: update.Applied, Metadata: update.Metadata},
+func newUpdateHeader(update *storage.Update) record.UpdateHeader {
+	return record.UpdateHeader{
+		RangeID: update.Range, IsClear: update.Clear, TombstoneFloor: update.TombstoneFloor,
+		State: storage.RangeState{Applied: update.Applied, Metadata: update.Metadata},
 	}
 }
 
@@ -101,16 +103,16 @@ func (s *Store) selectBatch(updates []storage.Update) (updateCount int, writes [
 	writes, remainingBytes := s.batchWrites[:0], min(max(s.getRemainingBytes(s.getActiveSegment()), 1), maxBatchBytes)
 	for ; updateCount < len(updates) && remainingBytes > 0; updateCount++ {
 		update := &updates[updateCount]
-		remainingBytes -= int64(updateHeaderBytes + len(update.Metadata))
+		remainingBytes -= int64(record.UpdateHeaderBytes + len(update.Metadata))
 		for index := range update.Writes {
-			remainingBytes -= int64(getWriteSize(&update.Writes[index]))
+			remainingBytes -= int64(record.GetWriteSize(&update.Writes[index]))
 			writes = append(writes, batchWrite{indexKey: indexKey{update.Range, s.getFingerprint(update.Writes[index].Key)}})
 		}
 	}
 	// A collision in latestIndexes only keeps a write that could have been omitted.
 	var latestIndexes [1 << 10]int32
 	for index := range writes {
-		latest := &latestIndexes[(writes[index].key.check+uint32(writes[index].rangeID))%uint32(len(latestIndexes))]
+		latest := &latestIndexes[(writes[index].key.Check+uint32(writes[index].rangeID))%uint32(len(latestIndexes))]
 		if index > 0 && writes[*latest].indexKey == writes[index].indexKey {
 			writes[*latest].isSuperseded = true
 		}
@@ -131,15 +133,15 @@ func (s *Store) appendBatch(updates []storage.Update) ([]storage.Update, error) 
 	for updateIndex := range updateCount {
 		update := &updates[updateIndex]
 		header, start := newUpdateHeader(update), len(buffer)
-		buffer = header.appendTo(buffer)
+		buffer = header.AppendTo(buffer)
 		for index := range update.Writes {
 			if !remaining[index].isSuperseded {
-				buffer = appendWrite(buffer, update.Range, &update.Writes[index])
-				header.writeCount++
+				buffer = record.AppendWrite(buffer, update.Range, &update.Writes[index])
+				header.WriteCount++
 			}
 		}
-		header.isContinued, remaining = updateIndex < updateCount-1, remaining[len(update.Writes):]
-		header.appendTo(buffer[:start])
+		header.IsContinued, remaining = updateIndex < updateCount-1, remaining[len(update.Writes):]
+		header.AppendTo(buffer[:start])
 	}
 	if cap(buffer) <= 2*maxBatchBytes {
 		s.writeBuffer, s.batchWrites = buffer, writes
@@ -161,17 +163,17 @@ func (s *Store) applyBatch(updates []storage.Update, writes []batchWrite, record
 		update := &updates[updateIndex]
 		header := newUpdateHeader(update)
 		s.applyHeader(&header)
-		offset += int64(updateHeaderBytes + len(update.Metadata))
+		offset += int64(record.UpdateHeaderBytes + len(update.Metadata))
 		for index := range update.Writes {
 			if writeIndex%PrefetchKeyCount == 0 {
 				s.prefetchEntries(len(writes)-writeIndex, func(distance int) indexKey {
-					cpucache.Prefetch(s.cache.getBucket(writes[writeIndex+distance].key))
+					s.cache.PrefetchBucket(writes[writeIndex+distance].key)
 					return writes[writeIndex+distance].indexKey
 				})
 			}
 			if write := &update.Writes[index]; !writes[writeIndex].isSuperseded {
-				size := getWriteSize(write)
-				next := newEntry(writes[writeIndex].key, write, newLocation(segmentIndex, offset, size, write.Exists))
+				size := record.GetWriteSize(write)
+				next := newEntry(writes[writeIndex].key, write, record.NewLocation(segmentIndex, offset, size, write.Exists))
 				s.putRecord(update.Range, next, records[offset-firstOffset:][:size])
 				offset += int64(size)
 			}
@@ -180,118 +182,118 @@ func (s *Store) applyBatch(updates []storage.Update, writes []batchWrite, record
 	}
 }
 
-func newEntry(key fingerprint, write *storage.Write, target location) entry {
-	expiry := expirySecond(noExpiry)
+func newEntry(key index.Fingerprint, write *storage.Write, target record.Location) index.Entry {
+	expiry := index.ExpirySecond(index.NoExpiry)
 	if write.Exists {
-		expiry = getExpirySecond(write.ExpiresAt)
+		expiry = index.GetExpirySecond(write.ExpiresAt)
 	}
-	return entry{hash: key.hash, check: key.check, expiry: expiry, location: uint64(target), version: write.Version}
+	return index.Entry{Hash: key.Hash, Check: key.Check, Expiry: expiry, Location: uint64(target), Version: write.Version}
 }
 
 func (s *Store) getOrCreateRange(rangeID topology.RangeID) *rangeIndex {
-	index := s.ranges[rangeID].Load()
-	if index == nil {
-		index = newRangeIndex()
-		s.ranges[rangeID].Store(index)
+	storedRange := s.ranges[rangeID].Load()
+	if storedRange == nil {
+		storedRange = newRangeIndex()
+		s.ranges[rangeID].Store(storedRange)
 		s.rangeLimit.Store(uint32(max(s.getRangeLimit(), rangeID+1)))
-		s.metadataBytes += updateHeaderBytes
+		s.metadataBytes += record.UpdateHeaderBytes
 	}
-	return index
+	return storedRange
 }
 
-func (s *Store) putEntry(rangeID topology.RangeID, next entry) (replaced location) {
-	index := s.getOrCreateRange(rangeID)
-	replaced = index.putEntry(&next, &s.entryBuffer)
-	s.accountRecord(index, replaced, location(next.location), next.version)
+func (s *Store) putEntry(rangeID topology.RangeID, next index.Entry) (replaced record.Location) {
+	storedRange := s.getOrCreateRange(rangeID)
+	replaced = storedRange.putEntry(&next, &s.entryBuffer)
+	s.accountRecord(storedRange, replaced, record.Location(next.Location), next.Version)
 	return replaced
 }
 
 // putRecord updates the index and the cache. The cache's mutex keeps a miss between the two from adding a second item.
-func (s *Store) putRecord(rangeID topology.RangeID, next entry, written record) {
-	s.cache.mutex.Lock()
-	defer s.cache.mutex.Unlock()
-	if replaced, target := s.putEntry(rangeID, next), location(next.location); !target.isTombstone() {
-		s.cache.replaceRecord(next.getFingerprint(), s.identifyRecord(replaced), s.identifyRecord(target).address, written)
+func (s *Store) putRecord(rangeID topology.RangeID, next index.Entry, written record.Record) {
+	s.cache.Lock()
+	defer s.cache.Unlock()
+	if replaced, target := s.putEntry(rangeID, next), record.Location(next.Location); !target.IsTombstone() {
+		s.cache.ReplaceRecord(next.GetFingerprint(), s.identifyRecord(replaced), s.identifyRecord(target).Address, written)
 	}
 }
 
 // identifyRecord requires writeMutex.
-func (s *Store) identifyRecord(source location) cachedRecord {
+func (s *Store) identifyRecord(source record.Location) cache.RecordID {
 	if source == 0 {
-		return cachedRecord{}
+		return cache.RecordID{}
 	}
-	return cachedRecord{s.segmentTable[source.getSegmentIndex()].Load().getAddress(source.getOffset()), source.getSize()}
+	return cache.RecordID{Address: s.segmentTable[source.GetSegmentIndex()].Load().getAddress(source.GetOffset()), Size: source.GetSize()}
 }
 
 // accountRecord updates the counters after added, of that version, has replaced removed. Either may be zero.
-func (s *Store) accountRecord(index *rangeIndex, removed, added location, version uint64) {
+func (s *Store) accountRecord(storedRange *rangeIndex, removed, added record.Location, version uint64) {
 	var keyCountChange, keyBytesChange int64
-	account := func(changed location, sign int64) {
+	account := func(changed record.Location, sign int64) {
 		if changed == 0 {
 			return
 		}
-		s.segmentLiveBytes[changed.getSegmentIndex()] += sign * int64(changed.getSize())
-		s.liveBytes += sign * int64(changed.getSize())
+		s.segmentLiveBytes[changed.GetSegmentIndex()] += sign * int64(changed.GetSize())
+		s.liveBytes += sign * int64(changed.GetSize())
 		s.entryCount += sign
-		if changed.isTombstone() {
-			index.tombstoneCount += sign
+		if changed.IsTombstone() {
+			storedRange.tombstoneCount += sign
 		} else {
 			keyCountChange += sign
-			keyBytesChange += sign * int64(changed.getSize())
+			keyBytesChange += sign * int64(changed.GetSize())
 		}
 	}
 	account(removed, -1)
 	account(added, 1)
 	if keyCountChange != 0 {
-		index.keyCount.Add(keyCountChange)
+		storedRange.keyCount.Add(keyCountChange)
 	}
 	if keyBytesChange != 0 {
-		index.keyBytes.Add(keyBytesChange)
+		storedRange.keyBytes.Add(keyBytesChange)
 	}
-	if added.isTombstone() {
-		index.latestTombstoneVersion = max(index.latestTombstoneVersion, version)
-		index.lowestNewTombstoneVersion = min(index.lowestNewTombstoneVersion, version)
+	if added.IsTombstone() {
+		storedRange.latestTombstoneVersion = max(storedRange.latestTombstoneVersion, version)
+		storedRange.lowestNewTombstoneVersion = min(storedRange.lowestNewTombstoneVersion, version)
 	}
 }
 
 // applyHeader changes the state in memory. It retains none of the header's memory.
-func (s *Store) applyHeader(header *updateHeader) {
-	if header.isClear {
-		s.clearRange(header.rangeID)
+func (s *Store) applyHeader(header *record.UpdateHeader) {
+	if header.IsClear {
+		s.clearRange(header.RangeID)
 	}
-	if header.tombstoneFloor == 0 && header.state.Applied == (storage.Position{}) && header.state.Metadata == nil {
+	if header.TombstoneFloor == 0 && header.State.Applied == (storage.Position{}) && header.State.Metadata == nil {
 		return
 	}
-	index := s.getOrCreateRange(header.rangeID)
-	if header.tombstoneFloor > index.tombstoneFloor.Load() {
-		index.tombstoneFloor.Store(header.tombstoneFloor)
+	storedRange := s.getOrCreateRange(header.RangeID)
+	if header.TombstoneFloor > storedRange.tombstoneFloor.Load() {
+		storedRange.tombstoneFloor.Store(header.TombstoneFloor)
 	}
-	if header.purgedVersion != 0 {
-		for hash := range index.iteratePages(0) {
-			s.removeTombstones(index, hash, header.purgedVersion)
+	if header.PurgedVersion != 0 {
+		for hash := range storedRange.table.IteratePages(0) {
+			s.removeTombstones(storedRange, hash, header.PurgedVersion)
 		}
 	}
-	if header.state.Applied != (storage.Position{}) {
-		index.state.Applied = header.state.Applied
-		index.appliedTerm.Store(header.state.Applied.Term)
+	if header.State.Applied != (storage.Position{}) {
+		storedRange.state.Applied = header.State.Applied
+		storedRange.appliedTerm.Store(header.State.Applied.Term)
 	}
-	if header.state.Metadata != nil {
-		s.metadataBytes += int64(len(header.state.Metadata) - len(index.state.Metadata))
-		index.state.Metadata = bytes.Clone(header.state.Metadata)
+	if header.State.Metadata != nil {
+		s.metadataBytes += int64(len(header.State.Metadata) - len(storedRange.state.Metadata))
+		storedRange.state.Metadata = bytes.Clone(header.State.Metadata)
 	}
 }
 
 func (s *Store) clearRange(rangeID topology.RangeID) {
-	index := s.ranges[rangeID].Swap(nil)
-	if index == nil {
+	storedRange := s.ranges[rangeID].Swap(nil)
+	if storedRange == nil {
 		return
 	}
-	for _, current := range index.iteratePages(0) {
-		for removed := range current.iterateEntries() {
-			s.accountRecord(index, location(removed.location), 0, 0)
+	for _, current := range storedRange.table.IteratePages(0) {
+		for removed := range current.IterateEntries() {
+			s.accountRecord(storedRange, record.Location(removed.Location), 0, 0)
 		}
 	}
-	s.metadataBytes -= int64(updateHeaderBytes + len(index.state.Metadata))
+	s.metadataBytes -= int64(record.UpdateHeaderBytes + len(storedRange.state.Metadata))
 	s.checkpointSignal.notify()
 	s.collectionSignal.notify()
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
 const (
@@ -62,7 +63,7 @@ func (s *Store) writeBackSegment(written *segment) (size int64, _ error) {
 func (s *Store) listUnsyncedSegments() (pending []*segment, unsyncedBytes int64) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	pending = slices.Clone(s.getSegmentsFrom(max(s.syncedAddress.getNumber(), s.firstReplayedNumber)))
+	pending = slices.Clone(s.getSegmentsFrom(max(s.syncedAddress.GetNumber(), s.firstReplayedNumber)))
 	for _, written := range pending {
 		unsyncedBytes += int64(written.getAddress(written.size) - max(written.getAddress(0), s.syncedAddress))
 	}
@@ -105,7 +106,7 @@ func (s *Store) Sync() error {
 
 func (s *Store) syncSegments(pending []*segment) error {
 	defer s.summarySignal.notify()
-	if pending[len(pending)-1].number != s.syncedAddress.getNumber() {
+	if pending[len(pending)-1].number != s.syncedAddress.GetNumber() {
 		defer s.hintSignal.notify()
 		if err := s.fileSystem.SyncDirectory(s.directory); err != nil {
 			return err
@@ -129,6 +130,6 @@ func (s *Store) syncSegments(pending []*segment) error {
 
 // writeSyncMark does not sync. Any earlier mark is also a lower bound, which tells damage from a torn write.
 func (s *Store) writeSyncMark() error {
-	_, err := s.syncMarkFile.WriteAt(appendIntegerRecord(s.appendOwner(nil), syncMarkKind, uint64(s.syncedAddress)), 0)
+	_, err := s.syncMarkFile.WriteAt(record.AppendIntegerRecord(s.appendOwner(nil), record.SyncMarkKind, uint64(s.syncedAddress)), 0)
 	return err
 }

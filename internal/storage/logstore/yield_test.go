@@ -16,6 +16,9 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore/cache"
+	"github.com/leasekv/leasekv/internal/storage/logstore/index"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 	"github.com/leasekv/leasekv/internal/storage/storagetest"
 )
 
@@ -100,7 +103,10 @@ func TestPrefetchStartsDiskReadsOnlyAfterMiss(t *testing.T) {
 	keys = append(keys, getKey(4))
 	require.NoError(t, store.Close())
 	store = openColdStore(t, fileSystem, 1<<20)
-	store.cache.head.Add(uint64(len(store.cache.ring))) // A full cache admits a key at its second miss.
+	for bucketIndex := range uint32(256) { // A full cache admits a key at its second miss. No real key has an even hash.
+		store.cache.OfferRecord(index.Fingerprint{Hash: 2, Check: bucketIndex << 24}, 1, make(record.Record, store.cache.GetUsableBytes()/256-cache.ItemHeaderBytes))
+	}
+	require.Equal(t, store.cache.GetUsableBytes(), store.cache.GetInsertedBytes())
 	for missCount := range 2 {
 		fileSystem.pendingCount = missCount
 		requireValue(t, store, 0, value)

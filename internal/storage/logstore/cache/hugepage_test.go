@@ -1,4 +1,4 @@
-package logstore
+package cache
 
 import (
 	"testing"
@@ -8,10 +8,10 @@ import (
 )
 
 func TestHugePagesStayAheadOfInsertions(t *testing.T) {
-	cache, err := newRecordCache(256 << 20)
+	cache, err := NewCache(256 << 20)
 	require.NoError(t, err)
 	const usableBytes = 200 << 20
-	cache.shrinkTo(usableBytes)
+	cache.ShrinkTo(usableBytes)
 	var populatedBytes int
 	for filledBytes := uintptr(0); filledBytes < 600<<20; filledBytes += 1 << 20 {
 		for page := cache.takeNextHugePage(); page != nil; page = cache.takeNextHugePage() {

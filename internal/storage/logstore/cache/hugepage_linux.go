@@ -1,4 +1,4 @@
-package logstore
+package cache
 
 import "golang.org/x/sys/unix"
 

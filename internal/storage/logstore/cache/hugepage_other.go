@@ -1,5 +1,5 @@
 //go:build !linux
 
-package logstore
+package cache
 
 func populateHugePage([]byte) {}

@@ -1,4 +1,4 @@
-package logstore
+package cache
 
 import "unsafe"
 
@@ -12,7 +12,7 @@ const (
 )
 
 // takeNextHugePage returns the part of the ring that the worker should map now, or nil. Only the worker calls it.
-func (c *recordCache) takeNextHugePage() []byte {
+func (c *Cache) takeNextHugePage() []byte {
 	filledBytes := c.head.Load() - uint64(len(c.ring))
 	// The margin keeps an insertion from touching the page before the worker does.
 	start := max(c.populatedBytes, filledBytes+hugePageBytes)
@@ -25,9 +25,12 @@ func (c *recordCache) takeNextHugePage() []byte {
 	return c.ring[start:end]
 }
 
-func (s *Store) populateCache() error {
-	for page := s.cache.takeNextHugePage(); page != nil && !s.isClosing(); page = s.cache.takeNextHugePage() {
+// PopulateRing maps the huge pages that are due, or fewer once isClosing holds. Only one worker may call it.
+func (c *Cache) PopulateRing(isClosing func() bool) {
+	for page := c.takeNextHugePage(); page != nil && !isClosing(); page = c.takeNextHugePage() {
 		populateHugePage(page)
 	}
-	return nil
 }
+
+// GetGrowthSignal returns a channel that has a value when PopulateRing may have work.
+func (c *Cache) GetGrowthSignal() <-chan struct{} { return c.growthSignal }

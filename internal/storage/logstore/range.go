@@ -1,0 +1,44 @@
+package logstore
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/logstore/index"
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
+)
+
+// rangeIndex is the state of one range since its last Clear. Readers use only table and the atomic fields. The others, and
+// all changes, are guarded by Store.writeMutex.
+type rangeIndex struct {
+	table          index.Table
+	tombstoneFloor atomic.Uint64
+	appliedTerm    atomic.Uint64 // That of state, for readers without writeMutex.
+	keyCount       atomic.Int64
+	keyBytes       atomic.Int64 // Of the records of the existing keys.
+
+	state                  storage.RangeState
+	tombstoneCount         int64
+	latestTombstoneVersion uint64
+	// Tombstones up to sampledTombstoneVersion were written before sampledAt.
+	sampledTombstoneVersion   uint64
+	sampledAt                 time.Time
+	lowestNewTombstoneVersion uint64    // Of those that were written since sampledAt.
+	cursors                   []*cursor // Those that have pages left to copy.
+	// cursorRetention is the minimum retention of tombstones until cursorRetentionEnd, for the readers of slow cursors.
+	cursorRetention    time.Duration
+	cursorRetentionEnd time.Time
+}
+
+func newRangeIndex() *rangeIndex {
+	created := &rangeIndex{}
+	created.table.SetPages([]*index.Page{index.NewPage(0, nil)})
+	return created
+}
+
+// PutEntry stores next, and returns the location that it replaces. scratch is reusable memory.
+func (r *rangeIndex) putEntry(next *index.Entry, scratch *[]index.Entry) (replaced record.Location) {
+	r.preparePageChange(next.Hash)
+	return r.table.PutEntry(next, r.keyCount.Load()+r.tombstoneCount, scratch)
+}
