@@ -1,13 +1,13 @@
 package faultsuite
 
 import (
-	"fmt"
 	"math"
 	"time"
 
 	"github.com/anishathalye/porcupine"
 
 	"github.com/leasekv/leasekv/internal/dev/history"
+	"github.com/leasekv/leasekv/internal/testing/model"
 )
 
 // spendingLimit is the upper bound of INCREX. Its lower bound is zero.
@@ -36,50 +36,43 @@ type operation struct {
 	siteIndex     int
 }
 
-type keyState struct {
-	value         int64
-	minExpiryTime time.Duration
-}
-
-// applyOperation is the sequential specification. An indeterminate operation that never took effect is linearized
-// after all others, so it must be legal in every state.
-func applyOperation(state keyState, o operation) (isLegal bool, next keyState) {
-	isIndeterminate := o.outcome == history.Indeterminate
+// convertOperation expresses o on key 0 of the model. Replies are integers, because an absent key counts as zero here. An
+// indeterminate operation that never took effect is linearized after all others, so it has no reply to match.
+func convertOperation(o operation) *model.Operation {
+	converted := &model.Operation{CalledAt: o.start, FinishedAt: o.end, ObservedReply: model.FormatInteger(o.value)}
+	command := model.Command{Form: &model.Form{Reply: model.NewValueReply}, Keys: []int{0}, Value: o.value, Increment: o.amount}
 	switch o.kind {
 	case readOperation:
-		if o.value == 0 && state.minExpiryTime > 0 && o.end >= state.minExpiryTime {
-			return true, keyState{}
+	case writeOperation:
+		if command.Effect = model.StoreEffect; o.minExpiryTime != 0 {
+			command.Expiration, converted.NewExpiry = model.SetExpiration, model.ExpiryWindow{Earliest: o.minExpiryTime, Latest: model.Never}
 		}
-		return o.value == state.value, state
 	case swapOperation:
-		if state.value != o.expected {
-			return isIndeterminate, state
+		command.Form = &model.Form{Effect: model.StoreEffect, Condition: model.IfAbsent, Reply: model.CountReply}
+		if o.expected != 0 {
+			command.Condition, command.Comparand = model.IfEqual, o.expected
 		}
+		converted.ObservedReply = model.FormatInteger(1)
 	case incrementOperation:
-		next = state
-		if sum := state.value + o.amount; sum >= 0 && sum <= spendingLimit {
-			next.value = sum
+		command.Form = &model.Form{Effect: model.AddEffect, Condition: model.IfSumAtLeast, Reply: model.NewValueAndIncrementReply}
+		if o.amount > 0 {
+			command.Condition, command.Comparand = model.IfSumAtMost, spendingLimit
 		}
-		return isIndeterminate || o.value == next.value && o.appliedAmount == next.value-state.value, next
+		converted.ObservedReply = "*2\r\n" + model.FormatInteger(o.value) + model.FormatInteger(o.appliedAmount)
 	}
-	return true, keyState{o.value, o.minExpiryTime}
-}
-
-var keyModel = porcupine.Model{
-	Init:              func() any { return keyState{} },
-	Step:              func(state, input, _ any) (bool, any) { return applyOperation(state.(keyState), input.(operation)) },
-	DescribeOperation: func(input, _ any) string { return fmt.Sprintf("%+v", input) },
+	if o.outcome == history.Indeterminate {
+		converted.FinishedAt, converted.ObservedReply = math.MaxInt32*time.Second, ""
+	}
+	converted.Commands, converted.Description = []model.Command{command}, o
+	return converted
 }
 
 // convertHistory leaves out refused operations, so any effect of one is a violation.
 func convertHistory(operations []operation) (converted []porcupine.Operation) {
 	for _, o := range operations {
-		returnTime := int64(o.end)
-		if o.outcome == history.Indeterminate {
-			returnTime = math.MaxInt32 * int64(time.Second)
-		}
 		if o.outcome == history.Succeeded || o.outcome == history.Indeterminate && o.kind != readOperation {
-			converted = append(converted, porcupine.Operation{ClientId: o.siteIndex, Input: o, Call: int64(o.start), Return: returnTime})
+			input := convertOperation(o)
+			converted = append(converted, porcupine.Operation{ClientId: o.siteIndex, Input: input, Call: int64(o.start), Return: int64(input.FinishedAt)})
 		}
 	}
 	return converted

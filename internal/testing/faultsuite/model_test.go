@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/dev/history"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/testing/model"
 )
 
 func TestModelAcceptsOnlyLinearizableHistories(t *testing.T) {
@@ -33,7 +34,7 @@ func TestModelAcceptsOnlyLinearizableHistories(t *testing.T) {
 		"exceeded limit":           {[]operation{increment, {kind: incrementOperation, amount: 6, value: 12, appliedAmount: 6, end: 10}}, false},
 		"increment applied twice":  {[]operation{{kind: incrementOperation, outcome: history.Indeterminate, amount: 2}, {value: 4, start: 20, end: 21}}, false},
 	} {
-		if actual := porcupine.CheckOperations(keyModel, convertHistory(test.operations)); actual != test.isLinearizable {
+		if actual := porcupine.CheckOperations(model.Slot, convertHistory(test.operations)); actual != test.isLinearizable {
 			t.Errorf("%s: linearizable is %v, expected %v", name, actual, test.isLinearizable)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/testing/model"
 )
 
 const (
@@ -70,13 +71,13 @@ func (w *worker) verifyHistory(ctx context.Context, h *keyHistory, outputDirecto
 		}
 		return nil
 	}
-	switch result, details := porcupine.CheckOperationsVerbose(keyModel, convertHistory(h.operations), verificationTimeout); result {
+	switch result, details := porcupine.CheckOperationsVerbose(model.Slot, convertHistory(h.operations), verificationTimeout); result {
 	case porcupine.Unknown:
 		return fmt.Errorf("the check of %s did not end within %v", h.key, verificationTimeout)
 	case porcupine.Illegal:
 		path := filepath.Join(outputDirectory, strings.NewReplacer("{", "", "}", "", ":", "-").Replace(h.key)+".html")
 		w.addViolation("the history of %s from %s is not linearizable: see %s", h.key, formatTime(w.samples.origin.Add(h.operations[0].start)), path)
-		return porcupine.VisualizePath(keyModel, details, path)
+		return porcupine.VisualizePath(model.Slot, details, path)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/testing/model"
 )
 
 // clockSample is a client's sample of the elapsed clock of a process.
@@ -30,7 +31,7 @@ func (s *simulation) startBoundedRead(sample clockSample, boundAge time.Duration
 
 // requireCurrentValue requires that read returns the value of write, or is refused.
 func (s *simulation) requireCurrentValue(read, write *operation) {
-	if s.runUntil(func() bool { return read.outcome != pending }); read.outcome != refused && read.reply != formatValue(modelRecord{exists: true, value: write.id}) {
+	if s.runUntil(func() bool { return read.outcome != pending }); read.outcome != refused && read.reply != model.FormatValue(model.Record{Exists: true, Value: write.id}) {
 		s.failf("stale-read", "%v follows %v", read, write)
 	}
 }
@@ -60,7 +61,7 @@ var clockBoundScenarios = []scenario{
 			read = s.startBoundedRead(sample, 0)
 		})
 		s.healLinks()
-		s.requireReply(read, formatValue(modelRecord{exists: true, value: write.id}))
+		s.requireReply(read, model.FormatValue(model.Record{Exists: true, Value: write.id}))
 	}},
 	{"clock-bound-reveals-pause-below-round-trip", 3, 1, useScheduledWrites, func(s *simulation) {
 		s.hasWrongClocks = true
@@ -84,7 +85,7 @@ var clockBoundScenarios = []scenario{
 				s.failf("slow-read", "node 4 reads nothing locally during %v", read)
 			}
 		}
-		s.requireReply(read, formatValue(modelRecord{exists: true, value: write.id}))
+		s.requireReply(read, model.FormatValue(model.Record{Exists: true, Value: write.id}))
 		s.requireClockPauseCounts()
 	}},
 }

@@ -1,5 +1,9 @@
 package sim
 
+import (
+	"github.com/leasekv/leasekv/internal/testing/model"
+)
+
 // stepKind is an index of commandForms. The forms that scripts use have names.
 type stepKind uint8
 
@@ -12,136 +16,80 @@ const (
 	getAllStep
 )
 
-// effect is what a command does to its keys if its condition holds.
-type effect uint8
+func (k stepKind) getForm() *model.Form { return (*model.Form)(&commandForms[k]) }
 
-const (
-	noEffect effect = iota
-	deleteEffect
-	deadlineEffect
-	storeEffect // The value becomes the operation's ID.
-	addEffect
-)
-
-// condition must hold for every key of a command.
-type condition uint8
-
-const (
-	always condition = iota
-	ifAbsent
-	ifPresent
-	ifEqual
-	ifNotEqual
-	ifPresentAndNotEqual
-	ifPersistent
-	ifVolatile
-	ifSumAtMost
-	ifSumAtLeast
-)
-
-// deadlineChange is what a write does to the deadline of its key.
-type deadlineChange uint8
-
-const (
-	clearDeadline deadlineChange = iota
-	keepDeadline
-	setDeadline
-	setFirstDeadline // An existing deadline stays.
-)
-
-type replyKind uint8
-
-const (
-	oldValueReply replyKind = iota
-	oldValuesReply
-	statusReply
-	countReply // 1 if the condition holds, and otherwise 0.
-	newValueReply
-	newValueAndIncrementReply
-	lengthReply
-	typeReply
-	deadlineReply
-)
-
-// commandForm specifies a command with one combination of options, independently of package command.
-type commandForm struct {
-	// template has placeholders in lower case, which bindStep replaces.
-	template  string
-	effect    effect
-	condition condition
-	deadline  deadlineChange
-	reply     replyKind
-}
+// commandForm permits unkeyed fields in commandForms. bindStep replaces the placeholders of a template.
+type commandForm model.Form
 
 var commandForms = []commandForm{
-	getStep:       {template: "GET key"},
-	setStep:       {"SET key id", storeEffect, always, clearDeadline, statusReply},
-	deleteStep:    {"DEL key", deleteEffect, ifPresent, clearDeadline, countReply},
-	incrementStep: {"INCRBY counter amount", addEffect, always, keepDeadline, newValueReply},
-	watchStep:     {template: "WATCH key"},
-	getAllStep:    {template: "MGET key other counter", reply: oldValuesReply},
+	getStep:       {Template: "GET key"},
+	setStep:       {"SET key id", model.StoreEffect, model.Always, model.ClearExpiration, model.StatusReply},
+	deleteStep:    {"DEL key", model.DeleteEffect, model.IfPresent, model.ClearExpiration, model.CountReply},
+	incrementStep: {"INCRBY counter amount", model.AddEffect, model.Always, model.KeepExpiration, model.NewValueReply},
+	watchStep:     {Template: "WATCH key"},
+	getAllStep:    {Template: "MGET key other counter", Reply: model.OldValuesReply},
 
-	{template: "EXISTS key", condition: ifPresent, reply: countReply},
-	{template: "STRLEN key", reply: lengthReply},
-	{template: "TYPE key", reply: typeReply},
-	{template: "TTL key", reply: deadlineReply},
-	{template: "PTTL key", reply: deadlineReply},
-	{template: "EXPIRETIME key", reply: deadlineReply},
-	{template: "PEXPIRETIME key", reply: deadlineReply},
+	{Template: "EXISTS key", Condition: model.IfPresent, Reply: model.CountReply},
+	{Template: "STRLEN key", Reply: model.LengthReply},
+	{Template: "TYPE key", Reply: model.TypeReply},
+	{Template: "TTL key", Reply: model.ExpirationReply},
+	{Template: "PTTL key", Reply: model.ExpirationReply},
+	{Template: "EXPIRETIME key", Reply: model.ExpirationReply},
+	{Template: "PEXPIRETIME key", Reply: model.ExpirationReply},
 
-	{"SET key id NX", storeEffect, ifAbsent, clearDeadline, statusReply},
-	{"SET key id XX", storeEffect, ifPresent, clearDeadline, statusReply},
-	{"SET key id IFEQ comparand", storeEffect, ifEqual, clearDeadline, statusReply},
-	{"SET key id IFNE comparand", storeEffect, ifNotEqual, clearDeadline, statusReply},
-	{"SET key id GET", storeEffect, always, clearDeadline, oldValueReply},
-	{"SET key id KEEPTTL", storeEffect, always, keepDeadline, statusReply},
-	{"SET key id EX seconds", storeEffect, always, setDeadline, statusReply},
-	{"SET key id PX milliseconds", storeEffect, always, setDeadline, statusReply},
-	{"SET key id PX long-milliseconds", storeEffect, always, setDeadline, statusReply},
-	{"SET key id NX PX milliseconds", storeEffect, ifAbsent, setDeadline, statusReply},
-	{"SET key id EXAT unix-seconds", storeEffect, always, setDeadline, statusReply},
-	{"SET key id PXAT unix-milliseconds", storeEffect, always, setDeadline, statusReply},
-	{"SETNX key id", storeEffect, ifAbsent, clearDeadline, countReply},
-	{"SETEX key seconds id", storeEffect, always, setDeadline, statusReply},
-	{"PSETEX key milliseconds id", storeEffect, always, setDeadline, statusReply},
-	{"GETSET key id", storeEffect, always, clearDeadline, oldValueReply},
-	{"SETIFUNCHANGED key 1000000000000 1000000000000 0 id", storeEffect, always, clearDeadline, countReply},
-	{"MSET key id other id", storeEffect, always, clearDeadline, statusReply},
-	{"MSETNX key id other id", storeEffect, ifAbsent, clearDeadline, countReply},
+	{"SET key id NX", model.StoreEffect, model.IfAbsent, model.ClearExpiration, model.StatusReply},
+	{"SET key id XX", model.StoreEffect, model.IfPresent, model.ClearExpiration, model.StatusReply},
+	{"SET key id IFEQ comparand", model.StoreEffect, model.IfEqual, model.ClearExpiration, model.StatusReply},
+	{"SET key id IFNE comparand", model.StoreEffect, model.IfNotEqual, model.ClearExpiration, model.StatusReply},
+	{"SET key id GET", model.StoreEffect, model.Always, model.ClearExpiration, model.OldValueReply},
+	{"SET key id KEEPTTL", model.StoreEffect, model.Always, model.KeepExpiration, model.StatusReply},
+	{"SET key id EX seconds", model.StoreEffect, model.Always, model.SetExpiration, model.StatusReply},
+	{"SET key id PX milliseconds", model.StoreEffect, model.Always, model.SetExpiration, model.StatusReply},
+	{"SET key id PX long-milliseconds", model.StoreEffect, model.Always, model.SetExpiration, model.StatusReply},
+	{"SET key id NX PX milliseconds", model.StoreEffect, model.IfAbsent, model.SetExpiration, model.StatusReply},
+	{"SET key id EXAT unix-seconds", model.StoreEffect, model.Always, model.SetExpiration, model.StatusReply},
+	{"SET key id PXAT unix-milliseconds", model.StoreEffect, model.Always, model.SetExpiration, model.StatusReply},
+	{"SETNX key id", model.StoreEffect, model.IfAbsent, model.ClearExpiration, model.CountReply},
+	{"SETEX key seconds id", model.StoreEffect, model.Always, model.SetExpiration, model.StatusReply},
+	{"PSETEX key milliseconds id", model.StoreEffect, model.Always, model.SetExpiration, model.StatusReply},
+	{"GETSET key id", model.StoreEffect, model.Always, model.ClearExpiration, model.OldValueReply},
+	{"SETIFUNCHANGED key 1000000000000 1000000000000 0 id", model.StoreEffect, model.Always, model.ClearExpiration, model.CountReply},
+	{"MSET key id other id", model.StoreEffect, model.Always, model.ClearExpiration, model.StatusReply},
+	{"MSETNX key id other id", model.StoreEffect, model.IfAbsent, model.ClearExpiration, model.CountReply},
 
-	{"UNLINK key", deleteEffect, ifPresent, clearDeadline, countReply},
-	{"GETDEL key", deleteEffect, ifPresent, clearDeadline, oldValueReply},
-	{"DELIFEQ key comparand", deleteEffect, ifEqual, clearDeadline, countReply},
-	{"DELEX key IFEQ comparand", deleteEffect, ifEqual, clearDeadline, countReply},
-	{"DELEX key IFNE comparand", deleteEffect, ifPresentAndNotEqual, clearDeadline, countReply},
+	{"UNLINK key", model.DeleteEffect, model.IfPresent, model.ClearExpiration, model.CountReply},
+	{"GETDEL key", model.DeleteEffect, model.IfPresent, model.ClearExpiration, model.OldValueReply},
+	{"DELIFEQ key comparand", model.DeleteEffect, model.IfEqual, model.ClearExpiration, model.CountReply},
+	{"DELEX key IFEQ comparand", model.DeleteEffect, model.IfEqual, model.ClearExpiration, model.CountReply},
+	{"DELEX key IFNE comparand", model.DeleteEffect, model.IfPresentAndNotEqual, model.ClearExpiration, model.CountReply},
 
-	{"INCR counter", addEffect, always, keepDeadline, newValueReply},
-	{"DECR counter", addEffect, always, keepDeadline, newValueReply},
-	{"DECRBY counter amount", addEffect, always, keepDeadline, newValueReply},
-	{"INCREX counter BYINT amount UBOUND bound", addEffect, ifSumAtMost, keepDeadline, newValueAndIncrementReply},
-	{"INCREX counter BYINT -amount LBOUND bound", addEffect, ifSumAtLeast, keepDeadline, newValueAndIncrementReply},
-	{"INCREX counter BYINT amount UBOUND bound PX milliseconds ENX", addEffect, ifSumAtMost, setFirstDeadline, newValueAndIncrementReply},
+	{"INCR counter", model.AddEffect, model.Always, model.KeepExpiration, model.NewValueReply},
+	{"DECR counter", model.AddEffect, model.Always, model.KeepExpiration, model.NewValueReply},
+	{"DECRBY counter amount", model.AddEffect, model.Always, model.KeepExpiration, model.NewValueReply},
+	{"INCREX counter BYINT amount UBOUND bound", model.AddEffect, model.IfSumAtMost, model.KeepExpiration, model.NewValueAndIncrementReply},
+	{"INCREX counter BYINT -amount LBOUND bound", model.AddEffect, model.IfSumAtLeast, model.KeepExpiration, model.NewValueAndIncrementReply},
+	{"INCREX counter BYINT amount UBOUND bound PX milliseconds ENX", model.AddEffect, model.IfSumAtMost, model.SetFirstExpiration, model.NewValueAndIncrementReply},
 
-	{"ONCE id-key 86400 INCRBY counter amount", addEffect, always, keepDeadline, newValueReply},
-	{"ONCE id-key 86400 INCREX counter BYINT amount UBOUND bound", addEffect, ifSumAtMost, keepDeadline, newValueAndIncrementReply},
-	{"ONCE id-key 86400 SET key id GET", storeEffect, always, clearDeadline, oldValueReply},
-	{"ONCE id-key 86400 SET key id IFEQ comparand", storeEffect, ifEqual, clearDeadline, statusReply},
+	{"ONCE id-key 86400 INCRBY counter amount", model.AddEffect, model.Always, model.KeepExpiration, model.NewValueReply},
+	{"ONCE id-key 86400 INCREX counter BYINT amount UBOUND bound", model.AddEffect, model.IfSumAtMost, model.KeepExpiration, model.NewValueAndIncrementReply},
+	{"ONCE id-key 86400 SET key id GET", model.StoreEffect, model.Always, model.ClearExpiration, model.OldValueReply},
+	{"ONCE id-key 86400 SET key id IFEQ comparand", model.StoreEffect, model.IfEqual, model.ClearExpiration, model.StatusReply},
 
-	{"EXPIRE key seconds", deadlineEffect, ifPresent, setDeadline, countReply},
-	{"PEXPIRE key milliseconds", deadlineEffect, ifPresent, setDeadline, countReply},
-	{"PEXPIRE key milliseconds NX", deadlineEffect, ifPersistent, setDeadline, countReply},
-	{"PEXPIRE key milliseconds XX", deadlineEffect, ifVolatile, setDeadline, countReply},
-	{"EXPIREAT key unix-seconds", deadlineEffect, ifPresent, setDeadline, countReply},
-	{"PEXPIREAT key unix-milliseconds", deadlineEffect, ifPresent, setDeadline, countReply},
-	{"PERSIST key", deadlineEffect, ifVolatile, clearDeadline, countReply},
-	{"GETEX key PX milliseconds", deadlineEffect, ifPresent, setDeadline, oldValueReply},
-	{"GETEX key PERSIST", deadlineEffect, ifPresent, clearDeadline, oldValueReply},
+	{"EXPIRE key seconds", model.ExpirationEffect, model.IfPresent, model.SetExpiration, model.CountReply},
+	{"PEXPIRE key milliseconds", model.ExpirationEffect, model.IfPresent, model.SetExpiration, model.CountReply},
+	{"PEXPIRE key milliseconds NX", model.ExpirationEffect, model.IfPersistent, model.SetExpiration, model.CountReply},
+	{"PEXPIRE key milliseconds XX", model.ExpirationEffect, model.IfVolatile, model.SetExpiration, model.CountReply},
+	{"EXPIREAT key unix-seconds", model.ExpirationEffect, model.IfPresent, model.SetExpiration, model.CountReply},
+	{"PEXPIREAT key unix-milliseconds", model.ExpirationEffect, model.IfPresent, model.SetExpiration, model.CountReply},
+	{"PERSIST key", model.ExpirationEffect, model.IfVolatile, model.ClearExpiration, model.CountReply},
+	{"GETEX key PX milliseconds", model.ExpirationEffect, model.IfPresent, model.SetExpiration, model.OldValueReply},
+	{"GETEX key PERSIST", model.ExpirationEffect, model.IfPresent, model.ClearExpiration, model.OldValueReply},
 }
 
 // stepKindsByEffect lists the forms that have each effect.
-var stepKindsByEffect = func() (kinds [addEffect + 1][]stepKind) {
+var stepKindsByEffect = func() (kinds [model.AddEffect + 1][]stepKind) {
 	for index, form := range commandForms {
-		kinds[form.effect] = append(kinds[form.effect], stepKind(index))
+		kinds[form.Effect] = append(kinds[form.Effect], stepKind(index))
 	}
 	return kinds
 }()

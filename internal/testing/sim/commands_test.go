@@ -11,7 +11,7 @@ import (
 func TestEveryCommandWithKeysHasForm(t *testing.T) {
 	for _, spec := range command.GetSpecs() {
 		prefix := strings.ToUpper(spec.Name) + " "
-		if spec.FirstKey != 0 && !slices.ContainsFunc(commandForms, func(form commandForm) bool { return strings.HasPrefix(form.template, prefix) }) {
+		if spec.FirstKey != 0 && !slices.ContainsFunc(commandForms, func(form commandForm) bool { return strings.HasPrefix(form.Template, prefix) }) {
 			t.Errorf("commandForms has no form of %s", spec.Name)
 		}
 	}

@@ -37,7 +37,7 @@ func (s *simulation) checkConvergence() {
 		var sum int64
 		for _, op := range target.operations {
 			if op.outcome == succeeded && op.hasKind(incrementStep) {
-				sum += op.getLastCommand().increment
+				sum += op.getLastCommand().Increment
 			}
 		}
 		if s.readStoredCounter(target) < sum {

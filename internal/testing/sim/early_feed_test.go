@@ -52,7 +52,7 @@ func (s *simulation) requireReadsWithin(id topology.NodeID, maxWait time.Duratio
 }
 
 func TestSourceCrashesBeforeCommit(t *testing.T) {
-	isSetIfAbsent := func(form commandForm) bool { return strings.HasPrefix(form.template, "SETNX") }
+	isSetIfAbsent := func(form commandForm) bool { return strings.HasPrefix(form.Template, "SETNX") }
 	runDistantVoters(t, func(s *simulation) {
 		s.stallMessages(time.Second, allNodes, nodeIDs{1}, transport.RaftChannel)
 		s.startCommand(s.getNode(1).process, s.slots[0], step{kind: stepKind(slices.IndexFunc(commandForms[:], isSetIfAbsent))}) // It writes nothing, and so is not scheduled.

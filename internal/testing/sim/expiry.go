@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/testing/model"
 )
 
 // findStepKind returns the form that has template.
 func findStepKind(template string) stepKind {
-	return stepKind(slices.IndexFunc(commandForms, func(form commandForm) bool { return form.template == template }))
+	return stepKind(slices.IndexFunc(commandForms, func(form commandForm) bool { return form.Template == template }))
 }
 
 // startSealedKey sets a deadline, and keeps the random clients away from the slot until shortly before it. They would
@@ -29,8 +30,8 @@ func (s *simulation) checkRenewals(target *slot, effects map[int64]appliedWrite)
 	for _, op := range writes {
 		last, effect := op.getLastCommand(), effects[op.id]
 		lastStartedAt = max(lastStartedAt, op.calledAt)
-		previous := target.keys[last.keys[0]].findWrite(effect.version - 1)
-		isRenewal := (last.condition == ifPresent || last.condition == ifEqual) && previous.expiresAt != 0
+		previous := target.keys[last.Keys[0]].findWrite(effect.version - 1)
+		isRenewal := (last.Condition == model.IfPresent || last.Condition == model.IfEqual) && previous.expiresAt != 0
 		if isRenewal && !s.hasWrongClocks && lastStartedAt-s.clockUncertainties.getMaximum(op.calledAt, effect.appliedAt) > getDeadline(previous) {
 			s.failf("inconsistent-cut", "%v renews the deadline %v, but the log has a write that began at %v", op, getDeadline(previous), lastStartedAt)
 		}

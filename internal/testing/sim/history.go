@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/anishathalye/porcupine"
+
+	"github.com/leasekv/leasekv/internal/testing/model"
 )
 
 // searchTimeout bounds the search for a linearization of one slot. Reaching it is a failure.
@@ -50,7 +52,7 @@ func (s *simulation) checkHistory() {
 		s.checkRenewals(target, effects)
 		s.checkLoggedReads(target, effects)
 		history := s.listCheckedOperations(target, effects)
-		if result := porcupine.CheckOperationsTimeout(slotModel, history, searchTimeout); result != porcupine.Ok {
+		if result := porcupine.CheckOperationsTimeout(model.Slot, history, searchTimeout); result != porcupine.Ok {
 			s.failf("not-linearizable", "the check of %d operations on %s and its slot has the result %s", len(history), target.keys[0].name, result)
 		}
 	}
@@ -115,9 +117,9 @@ func (s *simulation) checkEffects(target *slot, effects map[int64]appliedWrite) 
 			s.failf("refused-write-applied", "%v is applied at index %d", op, effect.version)
 		case op.outcome == succeeded && !op.isRepeated && previous != nil && effects[previous.id].version > effect.version:
 			s.failf("reordered-writes", "%v is applied before %v", op, previous)
-		case op.watch != nil && target.keys[last.keys[0]].findWrite(effect.version-1).version > op.watch.Version:
+		case op.watch != nil && target.keys[last.Keys[0]].findWrite(effect.version-1).version > op.watch.Version:
 			s.failf("missed-watch", "%v is applied at index %d, but its key changed after index %d", op, effect.version, op.watch.Version)
-		case last.deadline == setDeadline && !s.hasWrongClocks && getDeadline(effect) < max(op.calledAt+last.timeToLive, last.absoluteDeadline):
+		case last.Expiration == model.SetExpiration && !s.hasWrongClocks && getDeadline(effect) < max(op.calledAt+last.timeToLive, last.absoluteDeadline):
 			s.failf("early-expiry", "%v has the deadline %v", op, getDeadline(effect))
 		case op.outcome == succeeded && !op.isRepeated:
 			previousWrites[op.process] = op
@@ -128,7 +130,7 @@ func (s *simulation) checkEffects(target *slot, effects map[int64]appliedWrite) 
 // isPipelinedBehind reports whether the operation was submitted on the key of earlier while that was unanswered.
 func (o *operation) isPipelinedBehind(earlier *operation) bool {
 	return !o.isRepeated && !earlier.isRepeated &&
-		o.process == earlier.process && o.calledAt < earlier.returnedAt && o.commands[0].keys[0] == earlier.commands[0].keys[0]
+		o.process == earlier.process && o.calledAt < earlier.returnedAt && o.commands[0].Keys[0] == earlier.commands[0].Keys[0]
 }
 
 // followsReplyTo reports whether the operation was submitted, at any node, after earlier was answered. A crash is no answer.
@@ -149,24 +151,27 @@ func (s *simulation) listCheckedOperations(target *slot, effects map[int64]appli
 	}
 	slices.Sort(versions)
 	for _, op := range s.mergeAttempts(target) {
-		checked := &checkedOperation{operation: op, finishedAt: op.returnedAt}
+		checked := &model.Operation{CalledAt: op.calledAt, FinishedAt: op.returnedAt}
+		for _, next := range op.commands {
+			checked.Commands = append(checked.Commands, next.Command)
+		}
 		effect, isApplied := effects[op.id]
 		switch {
 		case isApplied:
-			if checked.writeNumber = slices.Index(versions, effect.version) + 1; op.outcome == uncertain {
-				checked.finishedAt = effect.appliedAt
+			if checked.WriteNumber = slices.Index(versions, effect.version) + 1; op.outcome == uncertain {
+				checked.FinishedAt = effect.appliedAt
 			}
 		case op.outcome == uncertain && op.isAnonymousWrite():
-			checked.finishedAt = never
+			checked.FinishedAt = never
 		case op.outcome != succeeded:
 			continue
 		}
 		if op.outcome == succeeded {
-			checked.observedReply = s.normalizeReply(op)
+			checked.ObservedReply = s.normalizeReply(op)
 		}
-		checked.clockUncertainty = s.clockUncertainties.getMaximum(op.calledAt, checked.finishedAt)
-		checked.newExpiry = s.getExpiryWindow(checked, effect)
-		history = append(history, porcupine.Operation{Input: checked, Call: int64(op.calledAt), Return: int64(checked.finishedAt)})
+		checked.ClockUncertainty = s.clockUncertainties.getMaximum(op.calledAt, checked.FinishedAt)
+		checked.NewExpiry = s.getExpiryWindow(checked, op.getLastCommand(), effect)
+		history = append(history, porcupine.Operation{Input: checked, Call: int64(op.calledAt), Return: int64(checked.FinishedAt)})
 	}
 	return history
 }
@@ -180,11 +185,11 @@ func (s *simulation) normalizeReply(op *operation) string {
 		watch, err := op.parseWatch()
 		s.requireNoError(err)
 		if watch.Digest == 0 && s.hasLostWrites {
-			return formatValue(modelRecord{}) // The version of an absent key may be an index of a lost history.
+			return model.FormatValue(model.Record{}) // The version of an absent key may be an index of a lost history.
 		}
-		write := op.slot.keys[last.keys[0]].findWrite(watch.Version)
-		return formatValue(modelRecord{exists: write.exists, value: write.value})
-	case last.reply == deadlineReply && nonNegativeReplyPattern.MatchString(op.reply):
+		write := op.slot.keys[last.Keys[0]].findWrite(watch.Version)
+		return model.FormatValue(model.Record{Exists: write.exists, Value: write.value})
+	case last.Reply == model.ExpirationReply && nonNegativeReplyPattern.MatchString(op.reply):
 		return formatInteger(0)
 	default:
 		return op.reply
@@ -193,18 +198,18 @@ func (s *simulation) normalizeReply(op *operation) string {
 
 // getExpiryWindow bounds the expiry of a deadline that op sets. A key never expires before its deadline, and no
 // command that starts after every clock has passed the deadline finds the key.
-func (s *simulation) getExpiryWindow(op *checkedOperation, effect appliedWrite) expiryWindow {
-	last, clockSpread := op.getLastCommand(), 2*s.clockBound+time.Millisecond
-	window := expiryWindow{op.calledAt + last.timeToLive, never}
+func (s *simulation) getExpiryWindow(op *model.Operation, last *boundCommand, effect appliedWrite) model.ExpiryWindow {
+	clockSpread := 2*s.clockBound + time.Millisecond
+	window := model.ExpiryWindow{Earliest: op.CalledAt + last.timeToLive, Latest: never}
 	switch {
 	case s.hasWrongClocks:
-		return expiryWindow{0, never}
+		return model.ExpiryWindow{Earliest: 0, Latest: never}
 	case last.absoluteDeadline != 0:
-		window = expiryWindow{last.absoluteDeadline, last.absoluteDeadline + clockSpread}
+		window = model.ExpiryWindow{Earliest: last.absoluteDeadline, Latest: last.absoluteDeadline + clockSpread}
 	case effect.expiresAt != 0:
-		window = expiryWindow{max(window.earliest, getDeadline(effect)), getDeadline(effect) + clockSpread}
-	case op.finishedAt != never:
-		window.latest = op.finishedAt + op.clockUncertainty + last.timeToLive + 2*clockSpread
+		window = model.ExpiryWindow{Earliest: max(window.Earliest, getDeadline(effect)), Latest: getDeadline(effect) + clockSpread}
+	case op.FinishedAt != never:
+		window.Latest = op.FinishedAt + op.ClockUncertainty + last.timeToLive + 2*clockSpread
 	}
 	return window
 }

@@ -5,7 +5,7 @@ import "strings"
 // onceRepeatChance is the probability that an attempt of ONCE is followed by another.
 const onceRepeatChance = 0.6
 
-func (o *operation) isOnce() bool { return strings.HasPrefix(o.getLastCommand().template, "ONCE ") }
+func (o *operation) isOnce() bool { return strings.HasPrefix(o.getLastCommand().Template, "ONCE ") }
 
 // scheduleRepeat may send attempt again through any node, while it is in progress or afterwards.
 func (s *simulation) scheduleRepeat(attempt *operation) {

@@ -10,13 +10,22 @@ import (
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/testing/model"
 )
 
 // Each slot has two registers and a counter. All values are integers.
 const (
 	counterKey = 2
-	keyCount   = 3
+	keyCount   = model.KeyCount
 )
+
+// Scripts use these names of package model throughout.
+const (
+	nullReply = model.NullReply
+	never     = model.Never
+)
+
+var formatInteger = model.FormatInteger
 
 // step is one command of an operation.
 type step struct {
@@ -26,11 +35,8 @@ type step struct {
 
 // boundCommand is a step with the values of its placeholders.
 type boundCommand struct {
-	*commandForm
+	model.Command
 	arguments [][]byte
-	keys      []int
-	// comparand is also the bound of an increment.
-	comparand, increment int64
 	// A command with a deadline has one of these.
 	timeToLive, absoluteDeadline time.Duration
 }
@@ -68,8 +74,8 @@ const amountPerID = 2
 
 // bindStep replaces the placeholders of a step. A write stores the ID of op, or adds a multiple of it.
 func (s *simulation) bindStep(op *operation, next step) boundCommand {
-	bound := boundCommand{commandForm: &commandForms[next.kind], increment: 1}
-	for word := range strings.FieldsSeq(bound.template) {
+	bound := boundCommand{Command: model.Command{Form: next.kind.getForm(), Value: op.id, Increment: 1}}
+	for word := range strings.FieldsSeq(bound.Template) {
 		keyIndex, number := -1, op.id
 		switch word {
 		case "key":
@@ -84,16 +90,16 @@ func (s *simulation) bindStep(op *operation, next step) boundCommand {
 		case "id":
 		case "amount":
 			number = amountPerID * op.id
-			bound.increment = number
+			bound.Increment = number
 		case "-amount":
 			number = -amountPerID * op.id
-			bound.increment = number
+			bound.Increment = number
 		case "comparand":
 			number = op.slot.keys[next.key].latestValue
-			bound.comparand = number
+			bound.Comparand = number
 		case "bound": // The latest sum that any node has shown is just inside or outside.
-			number = op.slot.keys[counterKey].latestValue + bound.increment + s.random.Int64N(3) - 1
-			bound.comparand = number
+			number = op.slot.keys[counterKey].latestValue + bound.Increment + s.random.Int64N(3) - 1
+			bound.Comparand = number
 		case "seconds":
 			number, bound.timeToLive = 1, time.Second
 		case "milliseconds":
@@ -115,11 +121,11 @@ func (s *simulation) bindStep(op *operation, next step) boundCommand {
 		if keyIndex < 0 {
 			bound.arguments = append(bound.arguments, strconv.AppendInt(nil, number, 10))
 		} else {
-			bound.keys, bound.arguments = append(bound.keys, keyIndex), append(bound.arguments, op.slot.keys[keyIndex].name)
+			bound.Keys, bound.arguments = append(bound.Keys, keyIndex), append(bound.arguments, op.slot.keys[keyIndex].name)
 		}
 	}
-	if strings.HasPrefix(bound.template, "DECR") {
-		bound.increment = -bound.increment
+	if strings.HasPrefix(bound.Template, "DECR") {
+		bound.Increment = -bound.Increment
 	}
 	return bound
 }
@@ -131,22 +137,22 @@ func (o *operation) String() string {
 func (o *operation) getLastCommand() *boundCommand { return &o.commands[len(o.commands)-1] }
 
 func (o *operation) hasKind(kind stepKind) bool {
-	return o.getLastCommand().commandForm == &commandForms[kind]
+	return o.getLastCommand().Form == kind.getForm()
 }
 
 // isAnonymousWrite reports whether the operation can change a key without leaving its ID in a store. An absolute
 // deadline may have passed when the command is evaluated, which deletes the key.
 func (o *operation) isAnonymousWrite() bool {
 	last := o.getLastCommand()
-	return last.effect == deleteEffect || last.effect == deadlineEffect || last.absoluteDeadline != 0 ||
-		last.effect == addEffect && last.increment%amountPerID != 0
+	return last.Effect == model.DeleteEffect || last.Effect == model.ExpirationEffect || last.absoluteDeadline != 0 ||
+		last.Effect == model.AddEffect && last.Increment%amountPerID != 0
 }
 
 // isReportedAsStored reports whether the reply implies that the stores have the operation's ID.
 func (o *operation) isReportedAsStored() bool {
 	last := o.getLastCommand()
-	isRejected := last.condition != always && (o.reply == nullReply || strings.HasSuffix(o.reply, formatInteger(0)))
-	return o.outcome == succeeded && last.effect != noEffect && !o.isAnonymousWrite() && !isRejected
+	isRejected := last.Condition != model.Always && (o.reply == nullReply || strings.HasSuffix(o.reply, formatInteger(0)))
+	return o.outcome == succeeded && last.Effect != model.NoEffect && !o.isAnonymousWrite() && !isRejected
 }
 
 // parseWatch returns the result of a successful WATCH.

@@ -148,3 +148,10 @@ func (s *simulation) drawDuration(low, high time.Duration) time.Duration {
 func (s *simulation) drawLogDuration(low, high time.Duration) time.Duration {
 	return time.Duration(float64(low) * math.Pow(float64(high)/float64(low), s.random.Float64()))
 }
+
+func chooseValue[T any](isFirst bool, first, second T) T {
+	if isFirst {
+		return first
+	}
+	return second
+}

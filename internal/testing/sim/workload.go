@@ -8,6 +8,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/testing/model"
 )
 
 const (
@@ -71,7 +72,7 @@ func (s *simulation) startClients() {
 	}
 	key := s.random.IntN(counterKey)
 	// A drawn command is left out if it could exceed maxOpenWriteCount.
-	startDrawnCommand := func(effects ...effect) {
+	startDrawnCommand := func(effects ...model.Effect) {
 		op := s.newOperation(p, target, step{drawElement(s.random, stepKindsByEffect[drawElement(s.random, effects...)]...), key})
 		if !op.isAnonymousWrite() || target.openWriteCount < maxOpenWriteCount {
 			s.startOperation(op)
@@ -81,13 +82,13 @@ func (s *simulation) startClients() {
 	case choice == 0:
 		s.startCommand(p, target, step{kind: getAllStep})
 	case choice <= 3:
-		startDrawnCommand(storeEffect)
+		startDrawnCommand(model.StoreEffect)
 	case choice <= 5:
-		startDrawnCommand(deleteEffect, deadlineEffect)
+		startDrawnCommand(model.DeleteEffect, model.ExpirationEffect)
 	case choice <= 7 && s.isHistoryIgnored: // checkConvergence compares the counter with the sum of its increments.
 		s.startCommand(p, target, step{kind: incrementStep})
 	case choice <= 7:
-		startDrawnCommand(addEffect)
+		startDrawnCommand(model.AddEffect)
 	case choice == 8:
 		s.startCommand(p, target, step{watchStep, key})
 	case choice == 9 && s.drawChance(0.3):
@@ -103,7 +104,7 @@ func (s *simulation) startClients() {
 	case choice == 11:
 		s.startCommand(p, target, step{setStep, key})
 	case choice <= 13:
-		startDrawnCommand(noEffect)
+		startDrawnCommand(model.NoEffect)
 	default:
 		s.startCommand(p, target, step{getStep, s.random.IntN(keyCount)})
 	}
@@ -191,7 +192,7 @@ func (s *simulation) finishOperation(op *operation, reply []byte) {
 	s.addToFingerprint(reply)
 	op.reply, op.outcome = string(reply), classifyReply(string(reply))
 	s.endOperation(op)
-	if op.outcome == succeeded && (op.getLastCommand().effect != noEffect || op.hasKind(watchStep) || s.drawChance(0.3)) {
+	if op.outcome == succeeded && (op.getLastCommand().Effect != model.NoEffect || op.hasKind(watchStep) || s.drawChance(0.3)) {
 		s.schedule(1, func() { s.continueOperation(op) })
 	}
 }
@@ -210,7 +211,7 @@ func (s *simulation) endOperation(op *operation) {
 
 // continueOperation follows WATCH with a transaction, and any other command with a read at a random node.
 func (s *simulation) continueOperation(op *operation) {
-	key, p := op.getLastCommand().keys[0], drawElement(s.random, s.nodes...).process
+	key, p := op.getLastCommand().Keys[0], drawElement(s.random, s.nodes...).process
 	switch {
 	case s.areClientsStopped:
 	case op.hasKind(watchStep) && op.process.isRunning():
