@@ -132,7 +132,7 @@ type modelRecord struct {
 	exists  bool
 }
 
-// readRecords omits the tombstones up to TombstoneFloor, and closes the cursor.
+// readRecords omits the tombstones up to tombstoneFloor, and closes the cursor.
 func (r *interleaving) readRecords(opened storage.Cursor, tombstoneFloor uint64) map[string]modelRecord {
 	defer opened.Close()
 	records := map[string]modelRecord{}

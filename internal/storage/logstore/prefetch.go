@@ -25,7 +25,7 @@ type indexKey struct {
 	key     index.Fingerprint
 }
 
-// FindEntry returns nil if the key has neither a value nor a tombstone.
+// findEntry returns nil if the key has neither a value nor a tombstone.
 func (s *Store) findEntry(target indexKey) *index.Entry {
 	if storedRange := s.getRange(target.rangeID); storedRange != nil {
 		return storedRange.table.FindEntry(target.key)
@@ -33,7 +33,7 @@ func (s *Store) findEntry(target indexKey) *index.Entry {
 	return nil
 }
 
-// index.PrefetchEntries loads the entries of up to PrefetchKeyCount keys into the processor's cache.
+// prefetchEntries loads the entries of up to PrefetchKeyCount keys into the processor's cache.
 func (s *Store) prefetchEntries(keyCount int, getKey func(keyIndex int) indexKey) {
 	var lookups [PrefetchKeyCount]index.Lookup
 	active := lookups[:0]

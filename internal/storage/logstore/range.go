@@ -37,7 +37,7 @@ func newRangeIndex() *rangeIndex {
 	return created
 }
 
-// PutEntry stores next, and returns the location that it replaces. scratch is reusable memory.
+// putEntry stores next, and returns the location that it replaces. scratch is reusable memory.
 func (r *rangeIndex) putEntry(next *index.Entry, scratch *[]index.Entry) (replaced record.Location) {
 	r.preparePageChange(next.Hash)
 	return r.table.PutEntry(next, r.keyCount.Load()+r.tombstoneCount, scratch)

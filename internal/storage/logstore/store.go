@@ -243,7 +243,7 @@ func (s *Store) getFingerprint(key []byte) index.Fingerprint {
 	return index.Fingerprint{Hash: storage.GetScanPosition(key)<<16 | keyed&0xffff | 1, Check: uint32(keyed >> 32)}
 }
 
-// getRange returns nil if the range is empty or RangeID is invalid.
+// getRange returns nil if the range is empty or rangeID is invalid.
 func (s *Store) getRange(rangeID topology.RangeID) *rangeIndex {
 	if rangeID >= topology.SlotCount {
 		return nil

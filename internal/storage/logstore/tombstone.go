@@ -19,7 +19,7 @@ const (
 	slowCursorAge = minTombstoneRetention / 3
 )
 
-// removeTombstones replaces the page of hash by one without the tombstones up to PurgedVersion.
+// removeTombstones replaces the page of hash by one without the tombstones up to purgedVersion.
 func (s *Store) removeTombstones(storedRange *rangeIndex, hash, purgedVersion uint64) (nextHash uint64) {
 	current, kept := storedRange.table.GetPage(hash), s.entryBuffer[:0]
 	for candidate := range current.IterateEntries() {
@@ -140,7 +140,7 @@ func (s *Store) appendHeader(header *record.UpdateHeader) error {
 }
 
 // purgePage returns zero at the end of the purge. A purge ends early if a snapshot has added a tombstone up to
-// PurgedVersion: replay keeps that one, so its segment must not be collected as garbage.
+// purgedVersion: replay keeps that one, so its segment must not be collected as garbage.
 func (s *Store) purgePage(rangeID topology.RangeID, storedRange *rangeIndex, hash, purgedVersion uint64) (nextHash uint64) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
