@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
@@ -142,7 +143,7 @@ func queryParticipants(ctx context.Context, participants []*participant, expecte
 			_ = queryStatus(ctx) // Only an answer can contradict the operator.
 			return nil
 		}
-		err := WaitUntil(ctx, func() error { return queryStatus(ctx) })
+		err := retry.WaitUntil(ctx, func() error { return queryStatus(ctx) })
 		if err != nil && node.isVoter {
 			return fmt.Errorf("voter %s did not answer: %w", node.Name, err)
 		} else if err != nil {

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"os"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,8 +22,6 @@ import (
 
 const (
 	requestTimeout      = adminhttp.RequestTimeout
-	pollInterval        = 20 * time.Millisecond
-	maxPollInterval     = 250 * time.Millisecond
 	maxParallelRequests = 64
 )
 
@@ -179,26 +176,4 @@ func CallEach[Element any](nodes []Element, call func(index int, node Element) e
 		group.Go(func() error { return call(index, node) })
 	}
 	return group.Wait()
-}
-
-// WaitUntil polls check until it returns nil. If ctx ends first, the error has the cause and the last failure.
-func WaitUntil(ctx context.Context, check func() error) error {
-	var lastErr error
-	for interval := pollInterval; ; interval = min(interval*3/2, maxPollInterval) {
-		err := check()
-		if err == nil {
-			return nil
-		}
-		if lastErr == nil || ctx.Err() == nil { // A check that ctx interrupted says nothing about the node.
-			lastErr = err
-		}
-		select {
-		case <-ctx.Done():
-			if cause := context.Cause(ctx); !errors.Is(lastErr, cause) {
-				return fmt.Errorf("%w: %w", lastErr, cause)
-			}
-			return lastErr
-		case <-time.After(interval):
-		}
-	}
 }

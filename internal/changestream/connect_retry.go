@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/admin/adminhttp"
+	"github.com/leasekv/leasekv/internal/base/retry"
 )
 
 const connectRetryInterval = 500 * time.Millisecond
@@ -26,10 +27,8 @@ func ConnectWithRetries(ctx context.Context, options Options, reportRetry func(e
 		if isFirstAttempt {
 			reportRetry(err)
 		}
-		select {
-		case <-ctx.Done():
+		if retry.Sleep(ctx, connectRetryInterval) != nil {
 			return nil, context.Cause(ctx)
-		case <-time.After(connectRetryInterval):
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/changestream/changelog"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
@@ -48,10 +49,8 @@ func listRetentionPeers(cluster *topology.Cluster, self *topology.Node) (peers [
 func (s *server) followPeerRetention(ctx context.Context) {
 	s.changes.archive.SetUndecided(true)
 	for interval := retentionRetryInterval; ; {
-		select {
-		case <-ctx.Done():
+		if retry.Sleep(ctx, interval) != nil {
 			return
-		case <-time.After(interval):
 		}
 		if reply, err := (changeSource{s}).DescribeCluster(); err == nil {
 			if interval = min(2*interval, retentionPollInterval); s.adoptPeerRetention(ctx, reply.Cluster) {

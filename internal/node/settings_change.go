@@ -10,6 +10,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/admin"
 	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/cluster/membership"
 	"github.com/leasekv/leasekv/internal/cluster/settings"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
@@ -163,7 +164,7 @@ func (m *settingsManager) waitForSettings(ctx context.Context, expected *setting
 	defer cancel()
 	nodes, names := m.node.GetCluster().Nodes, []string{}
 	storedAt := make([]time.Time, len(nodes))
-	if admin.WaitUntil(pollContext, func() error {
+	if retry.WaitUntil(pollContext, func() error {
 		return admin.CallEach(nodes, func(index int, node topology.Node) error {
 			if !storedAt[index].IsZero() {
 				return nil
@@ -184,10 +185,7 @@ func (m *settingsManager) waitForSettings(ctx context.Context, expected *setting
 			names = append(names, node.Name)
 		}
 	}
-	select {
-	case <-time.After(time.Until(slices.MaxFunc(storedAt, time.Time.Compare).Add(settings.ConfirmationLifetime))):
-	case <-ctx.Done():
-	}
+	_ = retry.Sleep(ctx, time.Until(slices.MaxFunc(storedAt, time.Time.Compare).Add(settings.ConfirmationLifetime)))
 	return names
 }
 

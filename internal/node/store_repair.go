@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/lineage"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
@@ -55,7 +56,7 @@ func (s *server) fetchRecords(id logstore.RecordID) [][]byte {
 	voters := slices.DeleteFunc(slices.Clone(cluster.GetVoters(id.Range)), func(voter topology.NodeID) bool { return voter == s.self.ID })
 	answers := make([][][]byte, len(voters))
 	_ = admin.CallEach(voters, func(index int, voter topology.NodeID) error { // Without an answer, the store reports the damage.
-		return admin.WaitUntil(ctx, func() error { // The copies may be in different terms for a moment.
+		return retry.WaitUntil(ctx, func() error { // The copies may be in different terms for a moment.
 			err := s.getConnector().CallNode(ctx, cluster.GetNode(voter), recordFetchTimeout, http.MethodPost, recordsPath, id.RefreshTerm(), &answers[index])
 			if len(answers[index]) == 0 {
 				return errors.Join(err, os.ErrNotExist)

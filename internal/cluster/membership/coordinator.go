@@ -11,6 +11,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/admin"
 	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
@@ -82,10 +83,8 @@ func (c *Coordinator) Run(ctx context.Context, request Request) error {
 		if progress.IsDone {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if retry.Sleep(ctx, c.PollInterval) != nil {
 			return fmt.Errorf("%w; the nodes continue a change that has begun; follow it with leasekv node resume, or undo it with leasekv node abort", context.Cause(ctx))
-		case <-time.After(c.PollInterval):
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/datatools/objectstore"
@@ -125,10 +126,8 @@ func (j *CreateJob) waitForOtherRun(ctx context.Context) error {
 	j.Progress.beginStep("waiting for the other run", 0)
 	previous, commitTime := new(manifest), time.Now()
 	for time.Since(commitTime) < takeoverTimeout && !previous.IsFinished {
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(j.commitInterval):
+		if err := retry.Sleep(ctx, j.commitInterval); err != nil {
+			return err
 		}
 		current, err := loadManifest(ctx, j.Store)
 		if err != nil {

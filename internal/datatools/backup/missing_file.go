@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/datatools/objectstore"
 )
 
@@ -61,12 +62,7 @@ func openCheckedCatalog(ctx context.Context, store objectstore.Store) (*catalog,
 
 // watchFiles calls reportDamage once a file is missing. It returns then, or when ctx ends.
 func watchFiles(ctx context.Context, store objectstore.Store, reportDamage func(error)) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(fileCheckInterval):
-		}
+	for retry.Sleep(ctx, fileCheckInterval) == nil {
 		if _, err := openCheckedCatalog(ctx, store); errors.Is(err, ErrDamaged) {
 			reportDamage(err)
 			return

@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/time/rate"
 
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
@@ -186,10 +187,8 @@ func (w *Writer) waitUntil(isReady func() bool) error {
 // monitorProgress stops the Writer after a stall. It returns, and wakes the waiting callers, once the Writer has stopped.
 func (w *Writer) monitorProgress(stallTimeout time.Duration) {
 	for isRunning := true; isRunning; {
-		select {
-		case <-w.ctx.Done():
+		if retry.Sleep(w.ctx, progressCheckInterval) != nil {
 			isRunning = false
-		case <-time.After(progressCheckInterval):
 		}
 		w.mutex.Lock()
 		isStalled := w.pendingSize > 0 && w.unexpiredCount == 0 && time.Since(w.progressTime) > stallTimeout

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
@@ -59,10 +60,8 @@ func acquireLock(ctx context.Context, file *os.File) error {
 		if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); !errors.Is(err, syscall.EWOULDBLOCK) {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(lockPollInterval):
+		if err := retry.Sleep(ctx, lockPollInterval); err != nil {
+			return err
 		}
 	}
 }

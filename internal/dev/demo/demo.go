@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/dev/devcluster"
 	"github.com/leasekv/leasekv/internal/dev/workload"
 )
@@ -125,7 +125,7 @@ func (d *demo) partitionAndHeal(ctx context.Context) error {
 	healTime := time.Now()
 	recoveryCtx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	if err := admin.WaitUntil(recoveryCtx, func() error {
+	if err := retry.WaitUntil(recoveryCtx, func() error {
 		value, _, err = d.runCommand(recoveryCtx, partitionedSite, "GET", secondCardKey)
 		return err
 	}); err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/dev/diskfault"
 	"github.com/leasekv/leasekv/internal/dev/wan"
 )
@@ -45,7 +46,7 @@ func (m *Manifest) StartNode(ctx context.Context, name string) error {
 		return err
 	}
 	return m.runWhileAlive(ctx, []Node{*node}, listenTimeout, func(ctx context.Context) error {
-		return admin.WaitUntil(ctx, func() error {
+		return retry.WaitUntil(ctx, func() error {
 			_, err := m.GetNodeStatus(ctx, node)
 			return err
 		})
@@ -61,7 +62,7 @@ func (m *Manifest) PauseNode(ctx context.Context, name string) error {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
 		// SIGSTOP takes effect asynchronously.
-		return admin.WaitUntil(ctx, func() error { return checkSuspended(node.PID) })
+		return retry.WaitUntil(ctx, func() error { return checkSuspended(node.PID) })
 	})
 	return err
 }
@@ -250,7 +251,7 @@ func (m *Manifest) sendFaults(ctx context.Context, node *Node, faults wan.Faults
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return admin.WaitUntil(ctx, func() error {
+	return retry.WaitUntil(ctx, func() error {
 		if node.IsPaused || !m.IsRunning(node) {
 			return nil
 		}

@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/base/retry"
 )
 
 const (
@@ -81,7 +81,7 @@ func (m *Manifest) sendSignals(node *Node, signals ...syscall.Signal) error {
 func (m *Manifest) waitForExit(ctx context.Context, node *Node, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return admin.WaitUntil(ctx, func() error {
+	return retry.WaitUntil(ctx, func() error {
 		if m.IsRunning(node) {
 			return fmt.Errorf("node %s with pid %d has not exited within %v", node.Name, node.PID, timeout)
 		}

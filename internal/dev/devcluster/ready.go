@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/cluster/security"
 )
 
@@ -35,7 +36,7 @@ func (m *Manifest) WaitUntilReady(ctx context.Context, names ...string) error {
 func (m *Manifest) waitForNodes(ctx context.Context, nodes []Node) error {
 	for _, check := range []func(context.Context, Node) error{m.checkStatus, m.probeClientPort} {
 		if err := admin.CallEach(nodes, func(_ int, node Node) error {
-			if err := admin.WaitUntil(ctx, func() error { return check(ctx, node) }); err != nil {
+			if err := retry.WaitUntil(ctx, func() error { return check(ctx, node) }); err != nil {
 				return fmt.Errorf("node %s (log %s): %w", node.Name, node.LogPath, err)
 			}
 			return nil

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"syscall"
 	"time"
+
+	"github.com/leasekv/leasekv/internal/base/retry"
 )
 
 // RepeatPauses stops a node for pauseDuration after each meanRunDuration, which varies by half, until ctx ends.
@@ -13,10 +15,8 @@ import (
 func (m *Manifest) RepeatPauses(ctx context.Context, name string, pauseDuration, meanRunDuration time.Duration) error {
 	node, err := m.updateNode(name, func(current *Manifest, node *Node) error { return current.setPaused(node, false, syscall.SIGCONT) })
 	for err == nil {
-		select {
-		case <-ctx.Done():
+		if retry.Sleep(ctx, meanRunDuration/2+rand.N(meanRunDuration)) != nil {
 			return nil
-		case <-time.After(meanRunDuration/2 + rand.N(meanRunDuration)):
 		}
 		err = m.sendSignals(node, syscall.SIGSTOP)
 		time.Sleep(pauseDuration)

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/dev/history"
 )
 
@@ -50,7 +51,7 @@ func (g *generator) executeWithRetry(ctx context.Context, r request) error {
 			return fmt.Errorf("%s of %s at site %s did not succeed within %v%s", commandFormats[r.command].name,
 				r.key.appendName(nil, g.runID), g.options.Sites[r.siteIndex].Name, g.options.RetryTimeout, g.describeFirstViolation())
 		}
-		if !sleep(ctx, backoff/2+rand.N(backoff)) {
+		if retry.Sleep(ctx, backoff/2+rand.N(backoff)) != nil {
 			return context.Cause(ctx)
 		}
 	}

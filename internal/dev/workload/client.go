@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
@@ -87,16 +88,6 @@ func (c *client) query(address string, arguments ...string) (*protocol.Reply, er
 	return query(ctx, c.options.DialNode, address, arguments)
 }
 
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}
-
 type nodeClient struct {
 	client        *client
 	address       string
@@ -119,7 +110,7 @@ func (n *nodeClient) markDown() {
 		return
 	}
 	n.client.goroutines.Go(func() {
-		for sleep(n.client.ctx, monitorInterval) {
+		for retry.Sleep(n.client.ctx, monitorInterval) == nil {
 			_, err := n.client.query(n.address, "GET", "{bench}:health")
 			if refusal, _ := errors.AsType[ReplyError](err); err == nil || strings.HasPrefix(string(refusal), "MOVED ") {
 				n.isDown.Store(false)
@@ -172,7 +163,7 @@ func (c *client) connectSite(site Site) (*siteClient, error) {
 	}
 	c.goroutines.Go(s.monitorNodes)
 	c.goroutines.Go(func() {
-		for count := 1; sleep(c.ctx, cmp.Or(c.options.SlotsRefreshInterval, defaultSlotsRefreshInterval)); count++ {
+		for count := 1; retry.Sleep(c.ctx, cmp.Or(c.options.SlotsRefreshInterval, defaultSlotsRefreshInterval)) == nil; count++ {
 			_ = s.refreshSlots(count) // The old table stays usable, because any node answers for any key.
 		}
 	})
@@ -194,7 +185,7 @@ func (s *siteClient) selectNode(slot topology.Slot) *nodeClient {
 }
 
 func (s *siteClient) monitorNodes() {
-	for sleep(s.client.ctx, monitorInterval) {
+	for retry.Sleep(s.client.ctx, monitorInterval) == nil {
 		now := s.client.getTime()
 		for _, node := range s.table.Load().nodes {
 			isSilent := now-time.Duration(node.lastReplyTime.Load()) > unresponsiveTimeout

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/dev/history"
 )
@@ -227,7 +228,7 @@ func (g *generator) runLoad(ctx context.Context, result *Result) error {
 }
 
 func (g *generator) sleepUntil(ctx context.Context, deadline time.Duration) bool {
-	return sleep(ctx, deadline-g.getTime())
+	return retry.Sleep(ctx, deadline-g.getTime()) == nil
 }
 
 func (g *generator) printProgress(format string, arguments ...any) {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
@@ -58,7 +59,7 @@ func (g *generator) exchangeHeartbeats(ctx context.Context) error {
 			}
 		}
 	})
-	for g.getTime() < g.startTime+g.options.Duration && sleep(ctx, monitorInterval) {
+	for g.getTime() < g.startTime+g.options.Duration && retry.Sleep(ctx, monitorInterval) == nil {
 		_, _ = socket.WriteTo([]byte{probeVersion}, nextAddress) // The next process may have failed.
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
@@ -307,7 +308,7 @@ func TestStalledNodeGetsPipelinedRequestsInsteadOfConnections(t *testing.T) {
 		cluster.mutex.Lock()
 		defer cluster.mutex.Unlock()
 		firstCount, start := dialCount.Load(), time.Now()
-		sleep(ctx, options.Duration)
+		_ = retry.Sleep(ctx, options.Duration)
 		stallDialCount, stallDuration = dialCount.Load()-firstCount, time.Since(start)
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/network/peersocket"
 )
 
@@ -33,9 +34,7 @@ func (l *link) maintainConnection() {
 		} else {
 			delay = peersocket.RedialInterval
 		}
-		select {
-		case <-time.After(delay - time.Since(startedAt)):
-		case <-l.transport.context.Done():
+		if retry.Sleep(l.transport.context, delay-time.Since(startedAt)) != nil {
 			return
 		}
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
-	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/dev/devcluster"
 )
 
@@ -78,7 +78,7 @@ func waitUntil(t *testing.T, check func() error) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	require.NoError(t, admin.WaitUntil(ctx, check))
+	require.NoError(t, retry.WaitUntil(ctx, check))
 }
 
 // setValue writes a value, and retries while the cluster refuses it or cannot tell the outcome.

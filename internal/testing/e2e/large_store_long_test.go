@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/base/retry"
 )
 
 var (
@@ -56,7 +56,7 @@ func (m *cardModel) formatValue(index int) string {
 func (m *cardModel) runPipeline(client *redis.Client, commands []*redis.Cmd) error {
 	ctx, cancel := context.WithTimeout(m.t.Context(), 2*time.Minute)
 	defer cancel()
-	return admin.WaitUntil(ctx, func() (err error) {
+	return retry.WaitUntil(ctx, func() (err error) {
 		pipeline := client.Pipeline()
 		for _, command := range commands {
 			_ = pipeline.Process(ctx, command) // It only queues the command.

@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/datatools/backup"
 	"github.com/leasekv/leasekv/internal/dev/devcluster"
 )
@@ -59,7 +59,7 @@ func (h *accountHistory) addRandomWrite(ctx context.Context, clients []*redis.Cl
 }
 
 func resendCommand(ctx context.Context, clients []*redis.Client, arguments ...any) error {
-	return admin.WaitUntil(ctx, func() error { return clients[rand.IntN(len(clients))].Do(ctx, arguments...).Err() })
+	return retry.WaitUntil(ctx, func() error { return clients[rand.IntN(len(clients))].Do(ctx, arguments...).Err() })
 }
 
 // listStatesAt returns the states with every write that ended before cutTime, and none that began after it.

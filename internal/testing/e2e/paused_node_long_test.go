@@ -17,6 +17,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/admin"
 	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/base/retry"
 )
 
 // A full index pauses the store as a full disk does, and needs no mount.
@@ -57,7 +58,7 @@ func TestAddedNodeEndsPauseOfVoter(t *testing.T) {
 			}
 			batchCount++
 			group.Go(func() error {
-				return admin.WaitUntil(ctx, func() error { return client.MSet(ctx, arguments...).Err() })
+				return retry.WaitUntil(ctx, func() error { return client.MSet(ctx, arguments...).Err() })
 			})
 		}
 		require.NoError(t, group.Wait())

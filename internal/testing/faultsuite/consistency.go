@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/dev/history"
 	"github.com/leasekv/leasekv/internal/dev/workload"
 )
@@ -86,7 +87,7 @@ func (p *consistencyClients) startWorkers(ctx context.Context) (stopWorkers func
 		w := p.newWorker(siteIndex, workerCount)
 		group.Go(func() {
 			defer w.closeSocket()
-			for sleepFor(ctx, interval/2+time.Duration(w.random.Int64N(int64(interval)))) == nil {
+			for retry.Sleep(ctx, interval/2+time.Duration(w.random.Int64N(int64(interval)))) == nil {
 				runStep(w, ctx)
 			}
 		})

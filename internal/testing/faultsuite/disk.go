@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/dev/devcluster"
 	"github.com/leasekv/leasekv/internal/dev/diskfault"
 )
@@ -113,7 +114,7 @@ func buildDiskDelay(value diskfault.Fault) faultBuilder {
 		waitForEffect := func(ctx context.Context, name string) error {
 			node := r.getNode(name)
 			if !node.IsVoter {
-				return sleepFor(ctx, storeSyncDelay)
+				return retry.Sleep(ctx, storeSyncDelay)
 			}
 			r.expectReaction(ctx, func(ctx context.Context) error {
 				document, err := r.cluster.GetNodeStatus(ctx, &node)

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/dev/devcluster"
 	"github.com/leasekv/leasekv/internal/dev/wan"
 )
@@ -48,7 +49,7 @@ func runInOrder(actions ...action) action {
 }
 
 func newSleep(duration time.Duration) action {
-	return func(ctx context.Context) error { return sleepFor(ctx, duration) }
+	return func(ctx context.Context) error { return retry.Sleep(ctx, duration) }
 }
 
 // runOnSites returns an action that runs steps in order, on all nodes of sites at once: see selectNodes.

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/cluster/config"
 )
 
@@ -62,7 +62,7 @@ func (r *runner) overlapChange(change action, readVersion func(context.Context) 
 			result <- err
 			cancel(err)
 		}()
-		return admin.WaitUntil(running, func() error {
+		return retry.WaitUntil(running, func() error {
 			version, err := readVersion(ctx)
 			if err == nil && version <= initialVersion {
 				err = fmt.Errorf("the configuration is still at version %d", version)

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/dev/devcluster"
 	"github.com/leasekv/leasekv/internal/dev/history"
 	"github.com/leasekv/leasekv/internal/dev/wan"
@@ -114,7 +114,7 @@ func (r *runner) runEpisode(ctx context.Context, next episode) error {
 	current := &window{name: next.name, writeLimit: next.writeLimit, checkLimit: next.checkLimit, start: r.samples.getTime()}
 	r.windows = append(r.windows, current)
 	defer func() { current.end = r.samples.getTime() }()
-	if err := sleepFor(ctx, leadInDuration); err != nil {
+	if err := retry.Sleep(ctx, leadInDuration); err != nil {
 		return err
 	}
 	current.faultStart, current.faultWallTime = r.samples.getTime(), time.Now()
@@ -141,11 +141,11 @@ func (r *runner) runEpisode(ctx context.Context, next episode) error {
 	if !next.skipsBalance {
 		current.isUnbalanced = r.waitUntilBalanced(ctx) != nil
 	}
-	return sleepFor(ctx, settleDuration)
+	return retry.Sleep(ctx, settleDuration)
 }
 
 func (r *runner) runFault(ctx context.Context, current *window, f fault) error {
-	if err := sleepFor(ctx, f.delay); err != nil {
+	if err := retry.Sleep(ctx, f.delay); err != nil {
 		return err
 	}
 	if err := f.inject(ctx); err != nil {
@@ -156,7 +156,7 @@ func (r *runner) runFault(ctx context.Context, current *window, f fault) error {
 		current.setFailoverEnd(f.sites, r.samples.getTime()+convertMilliseconds(r.cluster.LeasePeriodMs))
 		r.mutex.Unlock()
 	}
-	if err := sleepFor(ctx, f.duration); err != nil {
+	if err := retry.Sleep(ctx, f.duration); err != nil {
 		return err
 	}
 	if f.waitForEffect != nil {
@@ -196,7 +196,7 @@ func (r *runner) waitUntilReady(ctx context.Context, names ...string) error {
 func (r *runner) expectReaction(ctx context.Context, check action) {
 	ctx, cancel := context.WithTimeoutCause(ctx, reactionTimeout, fmt.Errorf("timeout after %v", reactionTimeout))
 	defer cancel()
-	if err := admin.WaitUntil(ctx, func() error { return check(ctx) }); err != nil {
+	if err := retry.WaitUntil(ctx, func() error { return check(ctx) }); err != nil {
 		r.addProblem("%s: %v", r.windows[len(r.windows)-1].name, err)
 	}
 }
@@ -207,7 +207,7 @@ func (r *runner) waitUntilBalanced(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, balanceTimeout)
 	defer cancel()
 	minLeaderCount := r.cluster.RangeCount / len(r.voterSites) * 9 / 10
-	return admin.WaitUntil(ctx, func() error {
+	return retry.WaitUntil(ctx, func() error {
 		for _, site := range r.load.Sites {
 			if !site.Nodes[0].IsVoter {
 				continue
@@ -255,13 +255,4 @@ func (r *runner) getWriteLimit(voterSiteCount int) time.Duration {
 
 func convertMilliseconds(milliseconds float64) time.Duration {
 	return time.Duration(milliseconds * float64(time.Millisecond))
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(duration):
-		return nil
-	}
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/testing/model"
 )
 
@@ -55,7 +55,7 @@ func (w *worker) verifyHistory(ctx context.Context, h *keyHistory, outputDirecto
 	ctx, cancel := context.WithTimeout(ctx, readBackTimeout)
 	defer cancel()
 	var value int64
-	if err := admin.WaitUntil(ctx, func() error {
+	if err := retry.WaitUntil(ctx, func() error {
 		var isSuccess bool
 		value, isSuccess = w.readKey(ctx, h)
 		if !isSuccess || (h.kind == expiryKeys || h.kind == sealedKeys) && value != 0 {
