@@ -12,10 +12,10 @@ import (
 
 // runDemo runs the demo, and sends it SIGINT at the first line that starts with interruptPrefix, unless that is empty.
 // It fails the test if the demo leaves a file behind.
-func runDemo(t *testing.T, interruptPrefix string) (output string, err error) {
+func runDemo(t *testing.T, binaryPath, interruptPrefix string) (output string, err error) {
 	t.Helper()
 	directory := t.TempDir()
-	command := exec.CommandContext(t.Context(), executable, "demo")
+	command := exec.CommandContext(t.Context(), binaryPath, "demo")
 	command.Env = append(os.Environ(), "TMPDIR="+directory)
 	pipe, err := command.StdoutPipe()
 	require.NoError(t, err)
@@ -33,15 +33,18 @@ func runDemo(t *testing.T, interruptPrefix string) (output string, err error) {
 	return output, exitErr
 }
 
-func TestDemoRefusesFrozenCard(t *testing.T) {
-	output, err := runDemo(t, "")
+func TestDemoRefusesFrozenCard(t *testing.T) { requireSuccessfulDemo(t, executable) }
+
+func requireSuccessfulDemo(t *testing.T, binaryPath string) {
+	t.Helper()
+	output, err := runDemo(t, binaryPath, "")
 	if err != nil || strings.Count(output, "charge REFUSED") != 3 || strings.Count(output, ": 0 violations") != 2 {
 		t.Fatalf("error = %v, expected 3 refused charges and 2 runs without violations:\n%s", err, output)
 	}
 }
 
 func TestDemoCleansUpOnInterrupt(t *testing.T) {
-	if output, err := runDemo(t, "3. "); err == nil || !strings.Contains(output, "interrupt") || strings.Contains(output, "\n4. ") {
+	if output, err := runDemo(t, executable, "3. "); err == nil || !strings.Contains(output, "interrupt") || strings.Contains(output, "\n4. ") {
 		t.Fatalf("error = %v, expected the demo to end in step 3 and name the signal:\n%s", err, output)
 	}
 }
