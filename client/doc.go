@@ -3,7 +3,7 @@
 // # Reads
 //
 // A read goes to a node of the home site that holds its key, and is linearizable. If the reply is late, the read also goes
-// to the site's other copy, and later to a neighbor site. Reads share no connection with writes, and a read that waits for
+// to the site's other copy, and later to a nearby site. Reads share no connection with writes, and a read that waits for
 // a write of its key delays no other read.
 //
 // # Writes

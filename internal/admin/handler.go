@@ -1,4 +1,3 @@
-// Package admin implements the HTTP interface of a node's admin port, its client, and cluster bootstrap.
 package admin
 
 import (

@@ -1,5 +1,3 @@
-// Package changestream reads the visible writes of a cluster: snapshots of its ranges, the changes that follow them, and
-// proofs that the changes up to a time are complete. docs/changes.md has the guarantees and the protocol.
 package changestream
 
 import (

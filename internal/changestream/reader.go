@@ -222,7 +222,7 @@ func (r *reader) assignRanges(ctx context.Context) {
 }
 
 // selectSource is selectNode for one tick. After a gap it searches the retaining nodes, because after a crash a single one
-// may have the next entry. It settles for a snapshot once all lack it, or the others have stayed unavailable.
+// may have the next entry. It falls back to a snapshot once all lack it, or the others have stayed unavailable.
 func (r *reader) selectSource(rangeID topology.RangeID, now time.Time) *topology.Node {
 	state := &r.ranges[rangeID]
 	if len(state.gapNodes) > 0 && !state.needsSnapshot {

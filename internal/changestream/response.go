@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxFrameBytes has room for the largest entry.
+	// maxFrameBytes exceeds the size of the largest entry.
 	maxFrameBytes = 64 << 20
 	// maxReadBytes must arrive within a silence timeout. A read of an HTTP chunk blocks until the buffer is full or the chunk ends.
 	maxReadBytes = 16 << 10

@@ -18,7 +18,7 @@ import (
 const (
 	rangeSizesPath        = "/store/sizes"
 	deletionCheckInterval = 10 * time.Second
-	// maxRemainingPercent keeps a node that still has no room from copying its data again and again.
+	// maxRemainingPercent keeps a node that still lacks capacity from copying its data again and again.
 	maxRemainingPercent = 90
 )
 
@@ -30,7 +30,7 @@ func (s *server) newRangeSizesRoute() admin.Route {
 	})
 }
 
-// refetchAfterDeletes ends the pause of the store once the voters have clearly less of what it lacks room for.
+// refetchAfterDeletes ends the pause of the store once the voters' byte or key count is below maxRemainingPercent of the local one.
 func (s *server) refetchAfterDeletes(ctx context.Context) {
 	var rangeIDs []topology.RangeID
 	var stored, remaining dataSize
@@ -79,7 +79,7 @@ func (s *server) discardMovedRanges(ctx context.Context, cluster *topology.Clust
 			rangeIDs = append(rangeIDs, rangeID)
 		}
 	}
-	// A voter needs a current copy to learn of its removal, and so fetches a discarded range again. The larger half takes the room first.
+	// A voter needs a current copy to learn of its removal, and so fetches a discarded range again. The larger half takes the free space first.
 	storedSizes := s.capacity.getRangeSizes(cluster.RangeCount)
 	slices.SortFunc(rangeIDs, func(left, right topology.RangeID) int { return cmp.Compare(storedSizes[left], storedSizes[right]) })
 	for half := range slices.Chunk(rangeIDs, max((len(rangeIDs)+1)/2, 1)) {

@@ -1,4 +1,3 @@
-// Package node runs one server: it connects the protocol engine to the disk, the clock, its peers and its clients.
 package node
 
 import (

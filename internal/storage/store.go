@@ -1,4 +1,3 @@
-// Package storage defines the key-value state and the Raft log that a node keeps on disk.
 package storage
 
 import (

@@ -8,6 +8,6 @@
 
 **Fix.** The files of a mount point or a link move to a subdirectory. They are deleted if the data does not fit beside them, after a voter has verified that two others have its writes. The first version required only one, and a second tester (a model) made it delete the last intact copies of a record. A node that pauses for disk space repeats the check.
 
-**Test.** `TestMoveAsideKeepsSymbolicLink` and `TestCorruptStoreIsDeletedOnlyWithoutRoom`.
+**Test.** `TestMoveAsideKeepsSymbolicLink` and `TestCorruptStoreIsDeletedOnlyWithoutFreeSpace`.
 
 **Cost.** On a small disk the damaged files cannot be examined.

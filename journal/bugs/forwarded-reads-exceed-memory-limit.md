@@ -24,6 +24,6 @@ With distinct keys the peak was 215 MiB before, and 212 after.
 
 At first the sum of the queues had the limit of one, so a failed peer's queue got another node's reads refused for 3 s. A second tester found that, and the sum now has twice the limit.
 
-**Tests.** `TestRepliesToForwardedReadsStayWithinTheQueueLimit`, `TestQueuesOfAllPeersShareTheLimitForLargeReplies`, `TestQueuedLargeMessageLeavesRoomForCommands`. All fail without the fix.
+**Tests.** `TestRepliesToForwardedReadsStayWithinTheQueueLimit`, `TestQueuesOfAllPeersShareTheLimitForLargeReplies`, `TestQueuedLargeMessageLeavesCapacityForCommands`. All fail without the fix.
 
 **Cost.** None measured. As before, most reads of such a pipeline get `TRYAGAIN`.

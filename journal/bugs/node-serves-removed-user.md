@@ -17,7 +17,7 @@ Refusing as soon as a voter announces a newer timestamp would stall every read a
 while the settings arrive. The snapshot channel still carries them too, which is faster for hundreds of users. Without that channel, 1,000 users stalled reads for 0.9 s, so the chunks of a long transfer now grow to 32 KiB.
 The test has 3,000 users, which is near the limit of the settings.
 
-**Tests.** `TestSettingsSpreadWithoutSnapshotChannelAndInterruptNoService`, `TestAbsentNodeIsConfirmedOnlyWithCurrentSettings`, `TestNeighborsRelayButDoNotRenewConfirmation` and `TestNodeThatMissedRemovalsObeysNoRemovedUser`.
+**Tests.** `TestSettingsSpreadWithoutSnapshotChannelAndInterruptNoService`, `TestAbsentNodeIsConfirmedOnlyWithCurrentSettings`, `TestSameSitePeersRelayButDoNotRenewConfirmation` and `TestNodeThatMissedRemovalsObeysNoRemovedUser`.
 
 **Cost.** Two new records on the lease stream, which older nodes skip. One more clock reading per command in a secured cluster (not measured). A node of such a cluster that reaches no majority no longer serves its change history. The 3 s also apply where a `lease_period` near 30 s or above gives longer leases; a lifetime that grew with the period made commands wait up to 32 s for a silent node. During an upgrade, a new node that reaches only an old neighbor or one old voter refuses commands.
 

@@ -8,7 +8,7 @@
 
 **Fix.** An entry names the deadline of each key that it deletes as expired, and the change stream passes that on. The fence ignores deadlines up to its start. With a leader or a reader's node of an earlier release, the key is still skipped and listed.
 
-**Tests.** `TestRestoreTakesExpiryAsWriteAtItsDeadline`, `TestDeadlineEffects`, `TestSettledProofFollowsRenewalOfItsDeadlines`.
+**Tests.** `TestRestoreTakesExpiryAsWriteAtItsDeadline`, `TestExpirationEffects`, `TestSettledProofFollowsRenewalOfItsDeadlines`.
 
 **Cost.** 6 bytes for each expired key in the log. The field follows the known ones, which `15a9483` ignores, so it needs no new cluster version. A mixed cluster with that release, and a downgrade to it, accepted such entries.
 

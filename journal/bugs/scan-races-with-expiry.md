@@ -8,6 +8,6 @@
 | `SCAN` listed a key that a `GET` had found expired | The key was deleted between the listing and the check of its deadline | It omits a listed key that no longer exists |
 | `DBSIZE` counted such keys | They were deleted between the count of all keys and that of the expired ones | It counts the expired ones before and after, until both agree |
 
-**Tests.** `TestKeyspaceReadKeepsKeyThatIsOverwrittenAfterItsBarrier`, `TestKeyspaceReadOmitsExpiredKeyThatIsDeletedMeanwhile`.
+**Tests.** `TestKeyScanReadKeepsKeyThatIsOverwrittenAfterItsBarrier`, `TestKeyScanReadOmitsExpiredKeyThatIsDeletedMeanwhile`.
 
 **Cost.** In a range whose keys are expiring, up to two more searches of the expiry index and a wait for the store. Not measured.

@@ -18,6 +18,6 @@ On real processes with 100 damaged records and 2 s per fetch, `GET`, `MGET`, `WA
 A pipeline of 100 `EXPIRE`s took 17 to 21 s before and after it (`bulk-write-exceeds-answer-timeout`), and another write of the range ended `UNCERTAIN`. At 0.3 s per fetch that pipeline took 2.7 s before and 1.9 s after (one run each).
 
 **Test.** `TestLoadRepairsItsRecordsConcurrently`, `TestScanOfSeparateRegionsEndsWithinAnswerTime`, `TestCommandWithBlockedLoadEndsWithinAnswerTime`, `TestReadThatWaitsForRepairsIsAnsweredOnceWithinAnswerTime`, `TestReadErrorStopsStoreWithoutMarkingItCorrupt`,
-`TestRepairOfSeparateRegionsEndsWithinAnswerTime`, `TestKeyspaceQueryOfBlockedStoreEndsWithinAnswerTime`, `TestFailedBackgroundRepairFailsStore`, `TestRepairOfOneBlockEndsWithinAnswerTime` and `TestRecordWithIntactChecksumIsRepairedFromAnotherTerm`.
+`TestRepairOfSeparateRegionsEndsWithinAnswerTime`, `TestKeyScanQueryOfBlockedStoreEndsWithinAnswerTime`, `TestFailedBackgroundRepairFailsStore`, `TestRepairOfOneBlockEndsWithinAnswerTime` and `TestRecordWithIntactChecksumIsRepairedFromAnotherTerm`.
 
 **Cost.** One pass over the index per damaged region, in the background; not measured. All local reads of a node share the 16 repairs, so after wide damage some are refused instead of answered late.

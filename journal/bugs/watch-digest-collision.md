@@ -9,6 +9,6 @@
 **Fix.** `WATCH` also reports each deadline, and `EXEC` compares it. Another digest would have aborted transactions between nodes of different releases. The deadline travels as a second watch of the key,
 whose version is so high that an earlier leader only compares the digest again.
 
-**Tests.** `TestWatchDetectsWriteWithEqualDigestAtReusedIndex` and `TestWatchReplyOfEarlierReleaseHasNoDeadlines`.
+**Tests.** `TestWatchDetectsWriteWithEqualDigestAtReusedIndex` and `TestWatchReplyOfEarlierReleaseHasNoExpirations`.
 
 **Cost.** A watched key with a deadline counts twice toward a transaction's limits of size and arguments. The check needs this release at the client's node and at the leader.

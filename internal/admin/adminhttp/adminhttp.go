@@ -24,7 +24,7 @@ const (
 // RequestTimeout bounds a request whose response is not a stream.
 const RequestTimeout = 30 * time.Second
 
-// MaxResponseBytes has room for the copies of topology.SlotCount ranges with their lineages.
+// MaxResponseBytes exceeds the size of the copies of topology.SlotCount ranges with their lineages.
 const MaxResponseBytes = 32 << 20
 
 // ResponseError is a reply with a status code other than 200.

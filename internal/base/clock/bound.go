@@ -2,10 +2,10 @@ package clock
 
 import "time"
 
-// BoundValidity is the period for which a BoundSource vouches for each result.
+// BoundValidity is the period for which each result of a BoundSource is valid.
 const BoundValidity = time.Second
 
-// BoundSource vouches for the error of the system's wall clock.
+// BoundSource bounds the error of the system's wall clock.
 type BoundSource interface {
 	// GetErrorBound returns the largest difference between the wall clock and the true time during the next
 	// BoundValidity, or false if it is unknown. It is called up to once per millisecond and must not block.
@@ -18,7 +18,7 @@ type StatedBound time.Duration
 // GetErrorBound implements BoundSource. A negative bound is unknown.
 func (b StatedBound) GetErrorBound() (time.Duration, bool) { return time.Duration(b), b >= 0 }
 
-// measuredSource is a BoundSource that compares the wall clock with a reference, so it can vouch for the clock
+// measuredSource is a BoundSource that compares the wall clock with a reference, so it can bound the clock's error
 // again after a step.
 type measuredSource interface {
 	BoundSource

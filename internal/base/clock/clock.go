@@ -24,7 +24,7 @@ const (
 
 // Options configures a Clock.
 type Options struct {
-	// Bound vouches for the wall clock. If it is nil, every wall interval is Unbounded.
+	// Bound provides the error bound of the wall clock. If it is nil, every wall interval is Unbounded.
 	Bound BoundSource
 	// Offset emulates a wall clock that is wrong by this much from the start.
 	Offset time.Duration

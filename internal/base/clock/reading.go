@@ -27,7 +27,7 @@ type Reading struct {
 	ElapsedError time.Duration
 	// ResumedAt is the end of the last suspend of the machine, or zero.
 	ResumedAt Instant
-	// Wall is what the clock source vouches for.
+	// Wall is the interval that the clock source guarantees.
 	Wall Interval
 	// SystemTime is the wall clock in Unix nanoseconds, with no error bound. It is zero in the result of Source.ReadFast.
 	SystemTime int64

@@ -100,7 +100,7 @@ func (l *Log) evictBlocks() {
 	}
 }
 
-// reserveBytes returns the last block, which has room for size bytes.
+// reserveBytes returns the last block, which has capacity for size bytes.
 func (l *Log) reserveBytes(size int, readTime func() clock.Interval) *block {
 	if count := len(l.blocks); count == 0 || cap(l.blocks[count-1].records)-len(l.blocks[count-1].records) < size {
 		next := block{blockStart: blockStart{l.endOffset, readTime().Latest}}

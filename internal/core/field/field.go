@@ -12,7 +12,7 @@ import (
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
-// MaxVoterCount bounds a voter set: five voters, and room for those that are being replaced.
+// MaxVoterCount bounds a voter set: five voters, plus those that are being replaced.
 const MaxVoterCount = 8
 
 func ReadPosition(reader *wire.Reader) storage.Position {

@@ -16,7 +16,7 @@ const (
 	isStampInexactFlag // It names no field.
 )
 
-// typicalStampSize is the room that EncodeCommand leaves for AppendStamp, beyond what its own estimate leaves.
+// typicalStampSize is the capacity that EncodeCommand leaves for AppendStamp, beyond what its own estimate leaves.
 const typicalStampSize = 16
 
 // AppendStamp completes the data of a command entry. stamp is zero if the entry's timestamp is its visibility time, so a

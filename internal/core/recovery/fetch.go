@@ -46,7 +46,7 @@ func (m *Machine) RequestChunk(now clock.Instant, nonce uint64) (source topology
 	return m.fetch.round.findHighest().From, m.fetch.log.GetLast()
 }
 
-// GetChunkBytes returns the size for the last request. It doubles while the link has room, up to 16 times initialBytes.
+// GetChunkBytes returns the size for the last request. It doubles while the link has spare bandwidth, up to 16 times initialBytes.
 func (m *Machine) GetChunkBytes(initialBytes int) uint64 {
 	return uint64(initialBytes) << min(m.fetch.timelyChunkCount, 4)
 }

@@ -167,7 +167,7 @@ type restorePoint struct {
 	lastSequence uint64
 }
 
-// findPoint takes the zero time for the latest.
+// findPoint returns the restore point at target, or the latest one if target is zero.
 func (m *manifest) findPoint(target time.Time) (restorePoint, error) {
 	if len(m.Windows) == 0 {
 		return restorePoint{}, refusalError{errors.New("the backup is incomplete, and covers no time yet; run backup create again to resume it")}

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// A ProposalWindow that fills after slowStartInterval with room has a slow start of at most slowStartDuration.
+	// A ProposalWindow that fills after slowStartInterval with free capacity has a slow start of at most slowStartDuration.
 	slowStartInterval = 2 * time.Second
 	slowStartDuration = 1500 * time.Millisecond
 	// slowStartGain is the growth in bytes for each delivered byte. It can cause a queue of slowStartGain * maxDelayIncrease.

@@ -27,7 +27,7 @@ type feedSender struct {
 	// offsetLimit is the offset up to which the transport's queue stays short. Entries that wait here can go to another source.
 	offsetLimit uint64
 	flushDueAt  flushTime
-	// heldReplicas wait, in order, for room in the window.
+	// heldReplicas wait, in order, for capacity in the window.
 	heldReplicas []*replica
 	// completeAt is the holder's time of the last request at whose arrival no feed was held.
 	completeAt clock.Instant
@@ -35,7 +35,7 @@ type feedSender struct {
 
 func getFeedCost(sent *rangelog.Entry) uint64 { return uint64(len(sent.Data)) + 64 }
 
-// hasCapacityowCapacity reports whether a feed or snapshot window has room. The windows of one kind share an eighth of the memory.
+// hasWindowCapacity reports whether a feed or snapshot window permits more bytes. The windows of one kind share an eighth of the memory.
 func (e *Engine) hasWindowCapacity(window *policy.FlowWindow) bool {
 	share := e.options.MemoryBytes / 8 / int64(max(e.grants.followerCount, 4))
 	return window.HasCapacity(uint64(min(share, maxFlowWindow)))
@@ -45,7 +45,7 @@ func (e *Engine) hasFeedCapacity(s *voterStream) bool {
 	return s.feed.window.SentBytes < s.feed.offsetLimit && e.hasWindowCapacity(&s.feed.window)
 }
 
-// confirmBytes reports whether total is news. A confirmation waits for the holder's next renewal.
+// confirmBytes reports whether total exceeds the confirmed byte offset. A confirmation waits for the holder's next renewal.
 func (e *Engine) confirmBytes(s *voterStream, window *policy.FlowWindow, total uint64) bool {
 	return window.ConfirmBytes(e.clock.now, total, s.roundTrip+e.timing.GetRenewalInterval())
 }
@@ -174,7 +174,7 @@ func (r *replica) pushFeed(holder *subscriber) {
 	r.pushUncommitted(holder)
 }
 
-// reserveFeed returns the buffer to which the caller appends next. Without room in the window, it holds the feed and returns nil.
+// reserveFeed returns the buffer to which the caller appends next. If the window is full, it holds the feed and returns nil.
 func (r *replica) reserveFeed(holder *subscriber, next *rangelog.Entry) *[]byte {
 	e, s := r.engine, holder.stream
 	if !e.hasFeedCapacity(s) {

@@ -8,7 +8,7 @@ import (
 
 const (
 	// feedRatePenalty is the extra round trip that a holder accepts for a stream that carries 1 MB/s less. Under heavy
-	// load it therefore follows several voters: one path rarely has room for all of it, and for catching up.
+	// load it therefore follows several voters: one path rarely has the bandwidth for all of it, and for catching up.
 	feedRatePenalty = 25 * time.Millisecond
 	// minMeasuredFeedRate, in bytes per second, is the rate below which no range is visited to measure it.
 	minMeasuredFeedRate = 2e6

@@ -16,7 +16,7 @@ import (
 // maxValueGrowthBytes lets a flag or a counter become longer on a full disk.
 const maxValueGrowthBytes = 256
 
-// capacityState is the refusal of writes that add data to nodes without room for it.
+// capacityState tracks the exhausted resource for which the leader refuses writes that increase the stored size.
 type capacityState struct {
 	exhaustedResource capacity.Resource
 	maxLogGrowthBytes int64         // Zero if there is no limit.
@@ -45,7 +45,7 @@ func (e *Engine) SetCapacity(exhausted capacity.Resource, availableDiskBytes int
 }
 
 // SetStoragePaused tells the engine whether the store waits for capacity. Meanwhile its voters take no appends, whose
-// backlog would need more room than the end of the shortage provides.
+// backlog would need more capacity than the end of the shortage provides.
 func (e *Engine) SetStoragePaused(isPaused bool) { e.capacity.isStoragePaused = isPaused }
 
 // getCheckpointBytes returns the stored bytes after which the Raft logs are compacted.
@@ -125,7 +125,7 @@ func (v *voter) needsRecords(request *command.Request) bool {
 	return !request.IsBlind || v.replica.findExhaustedHolder() != nil
 }
 
-// limitGrowth replaces an outcome that adds data, while the holders have no room for it, by an error. The error is an
+// limitGrowth replaces an outcome that adds data, while the holders have no capacity for it, by an error. The error is an
 // entry of the log, so every copy of a resent request gets it.
 func (v *voter) limitGrowth(request *command.Request, records []storage.Record, outcome *command.Outcome, when *rangelog.Schedule) {
 	e, s := v.replica.engine, v.replica.findExhaustedHolder()

@@ -115,7 +115,7 @@ func (r *replica) findFirstUnreleased() (rangelog.Schedule, storage.Position) {
 // leaves when the release usually does reaches the holders in time, since the lead allows for that release.
 func (r *replica) getPostponeTime() clock.Instant {
 	e := r.engine
-	// The last postponement outlasts the stall. The bound on a write's stall has no room for that after a second fault.
+	// The last postponement outlasts the stall. The bound on a write's stall does not allow for that after a second fault.
 	failoverAge := e.getFailoverAge()
 	isFailover := failoverAge < e.timing.Period
 	if !e.clock.wall.IsBounded() || !r.isVoting() || isFailover && failoverAge > e.timing.Period/2 {

@@ -13,7 +13,7 @@ var (
 	replyUnreachableMajority = command.EncodeClusterDown("a majority of the voters of the key's range is unreachable")
 )
 
-// chooseHolderInSite returns the first holder that runs and reaches the voters. It settles for an isolated one only if
+// chooseHolderInSite returns the first holder that runs and reaches the voters. It returns an isolated holder only if
 // this node is isolated too, and could not forward to a voter instead.
 func (op *operation) chooseHolderInSite() (fallback *peer) {
 	e := op.replica.engine

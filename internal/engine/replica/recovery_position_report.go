@@ -13,7 +13,7 @@ import (
 
 // getHighestCommittedPosition returns the highest committed position that this node has had in the history of its copy. After a
 // power loss only the Raft log has the last ones, since the store is synced rarely. That holds for a log of an earlier
-// epoch too: without it, a copy whose writes the later epoch lacks would pass for a prefix of that epoch.
+// epoch too: without it, a copy whose writes the later epoch lacks would be accepted as a prefix of that epoch.
 func (r *replica) getHighestCommittedPosition() storage.Position {
 	committed := r.state.Log.GetLast()
 	if v := r.voter; v != nil && v.log.HasPosition(committed) {

@@ -12,7 +12,7 @@ import (
 // that it had stored, so a majority of it and of voters that missed that change would confirm a removed user.
 type settingsVerification struct {
 	isLogChecked, hasStartedIntact bool
-	// isComplete is set for good once this node has every change that a majority with it had stored.
+	// isComplete is set permanently once this node has every change that a majority with it had stored.
 	isComplete bool
 }
 

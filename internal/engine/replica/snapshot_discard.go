@@ -9,7 +9,7 @@ import (
 )
 
 // DiscardOutdatedCopies fetches those of the ranges again that have unstored writes. A paused store cannot reach the
-// deletes that would end its shortage, because they follow writes for which it has no room. The caller has verified that
+// deletes that would end its shortage, because they follow writes for which it has no capacity. The caller has verified that
 // another voter serves each range.
 func (e *Engine) DiscardOutdatedCopies(rangeIDs []topology.RangeID) (discardedCount int) {
 	e.readClock()

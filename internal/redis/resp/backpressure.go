@@ -139,7 +139,7 @@ func (p *pipeline) hasCapacity() bool {
 		p.waitingReads.size > 0 && p.memorySize >= max(minBlockedReplySize, maxBlockedReplySize/int(p.waitingReads.userCount.Load())) {
 		return false
 	}
-	// Reading stops at twice the reserve, which leaves room for the replies to the commands in progress. A client
+	// Reading stops at twice the reserve, which leaves memory for the replies to the commands in progress. A client
 	// that has not taken its replies gains nothing from more, so it has the largest reserve.
 	reserve := 2 * memory.getReserve(p.memorySize)
 	if p.isFlushing {

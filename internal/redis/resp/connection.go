@@ -203,7 +203,7 @@ func (c *connection) consumeInput(size int) {
 			c.executeCommand(c.parser.Arguments)
 			commandCount++
 		}
-		// A client that does not read leaves a whole batch in the budget, so batches are small while that is scarce.
+		// A client that does not read leaves a whole batch in the budget, so batches are small while over half of that is used.
 		if len(c.output) >= outputBatchSize || len(c.output) >= initialOutputSize && c.server.memory.isAboveHalfLimit() {
 			c.sendOutput()
 			// Otherwise each connection with a backlog runs for a whole time slice before the engine renews a lease.

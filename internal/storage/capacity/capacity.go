@@ -69,7 +69,7 @@ type Limits struct {
 func (l Limits) GetIndexBytes() int64 { return (l.MemoryBytes - min(l.MemoryBytes/8, 16<<20)) / 3 }
 
 // GetScalableMemoryBytes returns the memory of which the queues take their shares. It leaves out what does not grow with
-// the limit, so that a small node has room for full queues beside a full index.
+// the limit, so that a small node has memory for full queues beside a full index.
 func (l Limits) GetScalableMemoryBytes() int64 {
 	return max(l.MemoryBytes-64<<20, min(l.MemoryBytes, 64<<20))
 }

@@ -97,7 +97,7 @@ func RepairTail(file File, syncedOffset int64) (size int64, _ error) {
 		return 0, err
 	}
 	file.Advise(Evict, 0, 0)            // A partial range would leave the pages that cross its ends.
-	file.Advise(DisableReadahead, 0, 0) // Otherwise one unreadable page fails its neighbors too.
+	file.Advise(DisableReadahead, 0, 0) // Otherwise one unreadable page fails the adjacent pages too.
 	size, err := file.GetSize()
 	buffer := make([]byte, min(max(size-syncedOffset, 0), 1<<20))
 	for offset := syncedOffset; offset < size && err == nil; offset += int64(len(buffer)) {

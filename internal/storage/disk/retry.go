@@ -9,7 +9,7 @@ import (
 // kernel may have dropped.
 type RetryingFileSystem struct {
 	FileSystem
-	// WaitForSpace returns once path has room for byteCount bytes, and reports whether it had to wait.
+	// WaitForSpace returns once path has free space for byteCount bytes, and reports whether it had to wait.
 	WaitForSpace func(path string, byteCount int64) (hasWaited bool)
 }
 

@@ -33,7 +33,7 @@ func allocateBeyondEnd(file *os.File) {
 }
 
 func hasBlocksBeyondEnd(file *os.File) bool {
-	query := struct { // struct fiemap, which only counts without room for extents.
+	query := struct { // struct fiemap, which only counts without an array of extents.
 		start, length        uint64
 		_, extentCount, _, _ uint32
 	}{start: preallocationOffset, length: preallocatedBytes}

@@ -74,7 +74,7 @@ func (o Options) getFileSystem() disk.FileSystem {
 // NewOptions returns the options for this process, with the store's shares of its memory limit. The store then sets
 // the limit of the Go heap.
 func NewOptions(memoryLimit int64) Options {
-	const fixedMemoryBytes = 16 << 20 // The executable, which a small limit has no other room for.
+	const fixedMemoryBytes = 16 << 20 // The executable, which no other share of a small limit covers.
 	return Options{
 		CacheBytes:      max(memoryLimit/8-fixedMemoryBytes, memoryLimit/64),
 		MaxBacklogBytes: min(memoryLimit/16, 64<<20), MaxRecentBytes: memoryLimit / 2,

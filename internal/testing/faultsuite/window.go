@@ -70,13 +70,13 @@ type locatedSample struct {
 	node                   *nodeSamples
 	windowIndex            int
 	outage, neighborOutage *outage
-	// mayUseFaultedVoter is set for a write at a node that forwards its neighbor's ranges to a voter, if a fault touches
+	// mayUseFaultedVoter is set for a write at a node that forwards a same-site peer's ranges to a voter, if a fault touches
 	// one. A forwarded write cannot be sent again, so it ends only with that voter's answer or a timeout.
 	mayUseFaultedVoter bool
 }
 
 // mayFailWith reports whether the request may have been in progress at the node of neighborOutage. The consistency clients
-// do not route by slot, so their node forwards commands to its neighbors.
+// do not route by slot, so their node forwards commands to its same-site peers.
 func (s sample) mayFailWith(neighborOutage *outage) bool {
 	return s.isConsistencyCommand() && neighborOutage != nil && !neighborOutage.isPlanned &&
 		(neighborOutage.failoverEnd == 0 || s.start < neighborOutage.failoverEnd)

@@ -12,7 +12,7 @@ import (
 
 // clockSettings are the parameters of the clock faults that the protocol must tolerate in every visibility mode.
 type clockSettings struct {
-	// hasWrongSources makes sources vouch for a wrong time, at any non-voter sites and a minority of the voter sites.
+	// hasWrongSources makes sources report a wrong time, at any non-voter sites and a minority of the voter sites.
 	hasWrongSources bool
 	// hasExactSources is for scripts that make sources wrong themselves. The other sources then have no error.
 	hasExactSources bool

@@ -23,7 +23,7 @@ const (
 	// A cached item is the log address of a record, followed by the record.
 	ItemHeaderBytes = 8
 	itemAlignment   = 64
-	// ringBytesPerBucket gives a bucket two items of 2 KB on average, and leaves room for small ones.
+	// ringBytesPerBucket gives a bucket two items of 2 KB on average, and leaves words for small ones.
 	ringBytesPerBucket = 4096
 	bucketWayCount     = 8
 	// A bucket word is tag[16 bits] position[48], with the position in units of itemAlignment.

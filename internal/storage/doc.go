@@ -1,0 +1,9 @@
+// Package storage defines the key-value state and the Raft log that a node keeps on disk.
+//
+// Subpackages:
+//
+//   - logstore is the Store on disk, and wal the Log; memory has both for the simulator. storagetest checks all of
+//     them, and logstate defines a LogUpdate's effect.
+//   - datadir owns the data directory, disk and inode the access to files, and capacity the limits.
+//   - storebench measures a store.
+package storage
