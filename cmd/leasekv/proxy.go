@@ -12,6 +12,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/redis/proxy"
+	"github.com/leasekv/leasekv/internal/redis/routing"
 )
 
 type proxyCommand struct {
@@ -20,7 +21,7 @@ type proxyCommand struct {
 	ListenAddress   string        `name:"listen" default:"127.0.0.1:6379" placeholder:"ADDRESS" help:"[HOST]:PORT for the application (default: ${default})."`
 	FallbackSites   []string      `name:"fallback" xor:"fallback" placeholder:"SITE" help:"Sites that answer when --site cannot, in order (default: the two nearest)."`
 	HasNoFallback   bool          `name:"no-fallback" xor:"fallback" help:"Never connect to another site."`
-	HedgeDelay      time.Duration `default:"1ms" help:"Age at which a read is also sent to the site's other copy."`
+	HedgeDelay      time.Duration `placeholder:"DURATION" help:"Age at which a read is also sent to the site's other copy (default: twice the usual latency)."`
 	ThreadCount     int           `name:"threads" default:"1" help:"CPUs to use. One adds the least latency; raise it if that one is over half busy."`
 	CertificatePath string        `name:"tls-cert" and:"tls" placeholder:"FILE" help:"Certificate with which to serve TLS on --listen."`
 	KeyPath         string        `name:"tls-key" and:"tls" placeholder:"FILE" help:"Key of --tls-cert."`
@@ -56,8 +57,8 @@ func (c *proxyCommand) loadCertificate(*tls.ClientHelloInfo) (*tls.Certificate, 
 }
 
 func (c *proxyCommand) buildOptions() (options proxy.Options, err error) {
-	if c.HedgeDelay <= 0 || c.HedgeDelay > time.Second {
-		return options, fmt.Errorf("--hedge-delay is %v, expected a duration above 0 and up to 1s", c.HedgeDelay)
+	if c.HedgeDelay < 0 || c.HedgeDelay > time.Second {
+		return options, fmt.Errorf("--hedge-delay is %v, expected a duration from 0 to 1s", c.HedgeDelay)
 	}
 	if c.ThreadCount < 1 || c.ThreadCount > runtime.NumCPU() {
 		return options, fmt.Errorf("--threads is %d, expected 1 to %d, the number of CPUs", c.ThreadCount, runtime.NumCPU())
@@ -66,7 +67,7 @@ func (c *proxyCommand) buildOptions() (options proxy.Options, err error) {
 	if err != nil {
 		return options, err
 	}
-	options = proxy.Options{Cluster: configuration.Cluster, Site: c.Site, FallbackSites: c.FallbackSites, HedgeDelay: c.HedgeDelay}
+	options.Options = routing.Options{Cluster: configuration.Cluster, Site: c.Site, FallbackSites: c.FallbackSites, HedgeDelay: c.HedgeDelay}
 	if c.CertificatePath != "" {
 		if _, err := c.loadCertificate(nil); err != nil {
 			return options, fmt.Errorf("--tls-cert and --tls-key: %w", err)

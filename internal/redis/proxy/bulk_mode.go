@@ -11,7 +11,7 @@ import (
 
 // isBulkMode changes only while the session has no unanswered command.
 func (s *session) isBulkMode() bool {
-	return s.identity.priority == resp.LowClientPriority || s.identity.priority == "" && s.isBulkUser
+	return s.identity.IsLowPriority || !s.identity.IsNormalPriority && s.isBulkUser
 }
 
 // queryBulkMode asks a node for the mode of the session's identity. The client gets no reply.
@@ -26,7 +26,9 @@ func (s *session) handleClientPriority(arguments [][]byte) (err error) {
 	case 2:
 		s.answerLocally(resp.AppendPriority(nil, s.isBulkMode()))
 	case 3:
-		if requested.priority, err = resp.ParseClientPriority(arguments[2]); err == nil {
+		var priority resp.ClientPriority
+		if priority, err = resp.ParseClientPriority(arguments[2]); err == nil {
+			requested.IsLowPriority, requested.IsNormalPriority = priority == resp.LowClientPriority, priority != resp.LowClientPriority
 			s.changeIdentity(requested, arguments)
 		}
 	default:

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -10,12 +11,21 @@ import (
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/resp"
+	"github.com/leasekv/leasekv/internal/redis/routing"
+)
+
+const (
+	defaultUserName = "default"
+	// maxCredentialsSize keeps a login within what a node reads from an unauthenticated connection.
+	maxCredentialsSize = 8 << 10
 )
 
 // clientState is the state of a client's connection that RESET clears.
 type clientState struct {
-	identity identity
-	name     string
+	identity routing.Identity
+	// isLoggingIn is set while no node has accepted the credentials of identity.
+	isLoggingIn bool
+	name        string
 	// isBulkUser is set if the user had the bulk attribute at its login.
 	isBulkUser bool
 	// clientDeadline is the argument of CLIENT DEADLINE, or zero.
@@ -34,24 +44,46 @@ type clientState struct {
 }
 
 func (s *session) needsAuthentication() bool {
-	return s.proxy.options.GetTLSConfig != nil && !s.identity.hasCredentials
+	return s.proxy.options.GetTLSConfig != nil && s.identity.UserName == ""
+}
+
+func (s *session) getProtocolVersion() int {
+	if s.identity.UsesRESP3 {
+		return 3
+	}
+	return 2
+}
+
+// handleRemovedLogin ends the session, as a node ends a connection whose user or password has been removed.
+func (s *session) handleRemovedLogin() {
+	if !s.isLoggingIn {
+		s.isClosing = true
+		s.stopInput()
+	}
 }
 
 // changeIdentity adopts requested if a node accepts the command that asks for it. The command runs on a link that has
 // that identity already, so it changes no link.
-func (s *session) changeIdentity(requested identity, arguments [][]byte) (isAccepted bool) {
+func (s *session) changeIdentity(requested routing.Identity, arguments [][]byte) (isAccepted bool) {
+	if size := len(requested.UserName) + len(requested.Password); size > maxCredentialsSize {
+		s.answerWithError(protocol.NewLimitError("size of the user name and password", size, maxCredentialsSize))
+		return false
+	}
 	s.waitUntil(func() bool { return len(s.calls) == 0 })
 	previous := s.identity
 	s.identity = requested
-	if !s.waitForSuccess(s.forwardCommand(arguments, convertToStandalone)) {
+	s.isLoggingIn = requested.UserName == "" || requested.UserName != previous.UserName || requested.Password != previous.Password
+	isAccepted = s.waitForSuccess(s.forwardCommand(arguments, convertToStandalone))
+	if s.isLoggingIn = false; !isAccepted {
 		s.identity = previous
 		return false
 	}
-	if requested.hasCredentials && requested.priority == "" {
+	if requested.UserName != "" && !requested.IsLowPriority && !requested.IsNormalPriority {
 		s.isBulkUser = s.queryBulkMode()
 	}
 	// A transaction keeps the priority of its WATCH.
-	if previous.priority = requested.priority; s.watchLink != nil && requested != previous {
+	previous.IsLowPriority, previous.IsNormalPriority = requested.IsLowPriority, requested.IsNormalPriority
+	if s.watchLink != nil && requested != previous {
 		s.endWatch()
 		s.hasWatchFailed = true
 	}
@@ -64,9 +96,9 @@ func (s *session) handleAuth(arguments [][]byte) error {
 		return command.ErrSyntax
 	}
 	requested := s.identity
-	requested.hasCredentials, requested.userName, requested.password = true, "default", string(arguments[len(arguments)-1])
+	requested.UserName, requested.Password = defaultUserName, string(arguments[len(arguments)-1])
 	if len(arguments) == 3 {
-		requested.userName = string(arguments[1])
+		requested.UserName = cmp.Or(string(arguments[1]), defaultUserName)
 	}
 	s.changeIdentity(requested, arguments)
 	return nil
@@ -77,12 +109,12 @@ func (s *session) handleHello(arguments [][]byte) error {
 	requested, name := s.identity, s.name
 	if len(arguments) > 1 {
 		if protocol, _ := strconv.Atoi(string(arguments[1])); protocol == 2 || protocol == 3 {
-			requested.protocol = protocol
+			requested.UsesRESP3 = protocol == 3
 		}
 	}
 	for index := 2; index+1 < len(arguments); index += 2 {
 		if command.NormalizeOption(arguments[index]) == "AUTH" && index+2 < len(arguments) {
-			requested.hasCredentials, requested.userName, requested.password = true, string(arguments[index+1]), string(arguments[index+2])
+			requested.UserName, requested.Password = cmp.Or(string(arguments[index+1]), defaultUserName), string(arguments[index+2])
 			index++
 		} else {
 			name = string(arguments[index+1])
@@ -103,8 +135,8 @@ func (s *session) handleReset([][]byte) error {
 	s.endTransaction()
 	s.endWatch()
 	s.waitUntil(func() bool { return len(s.calls) == 0 })
-	hadCredentials := s.identity.hasCredentials
-	if s.clientState = (clientState{identity: identity{protocol: 2}, libraryName: s.libraryName}); hadCredentials {
+	hadCredentials := s.identity.UserName != ""
+	if s.clientState = (clientState{libraryName: s.libraryName}); hadCredentials {
 		s.updateReadDeadline()
 	}
 	s.answerLocally(command.AppendStatus(nil, "RESET"))
@@ -137,12 +169,12 @@ func (s *session) handleClient(arguments [][]byte) error {
 	case subcommand == "ID":
 		s.answerLocally(command.AppendInteger(nil, s.id))
 	case subcommand == "GETNAME" && s.name == "":
-		s.answerLocally(command.AppendNull(nil, s.identity.protocol))
+		s.answerLocally(command.AppendNull(nil, s.getProtocolVersion()))
 	case subcommand == "GETNAME":
 		s.answerLocally(command.AppendBulk(nil, s.name))
 	case subcommand == "INFO":
 		s.answerLocally(command.AppendBulk(nil, fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 resp=%d\n",
-			s.id, s.client.RemoteAddr(), s.client.LocalAddr(), s.name, s.identity.protocol)))
+			s.id, s.client.RemoteAddr(), s.client.LocalAddr(), s.name, s.getProtocolVersion())))
 	default:
 		s.forwardCommand(arguments, nil)
 	}

@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"bytes"
 	"fmt"
 	"time"
 
@@ -70,16 +69,16 @@ func (r request) isLateWrite() bool {
 	return r.isWrite && time.Until(r.getAnswerDeadline()) <= r.timeout/4
 }
 
-func (l *link) recordNodeClock(encoded []byte) {
+func (l *link) recordNodeClock(encoded []byte, sentAt time.Time) {
 	var reply protocol.Reply
-	if l.clockReader.Source = bytes.NewReader(encoded); l.clockReader.ReadReply(&reply) == nil {
-		l.nodeClock.RecordReply(&reply, time.Now())
+	if reply.Decode(encoded) == nil {
+		l.nodeClock.RecordReply(&reply, sentAt, time.Now())
 	}
 }
 
 // requestNodeClock makes the next write wait for the node's time, as on a new link.
 func (l *link) requestNodeClock() {
-	l.isEstablished, l.attempts = false, append(l.attempts, &attempt{isClockRequest: true, isAnswered: true})
+	l.isEstablished, l.attempts = false, append(l.attempts, &attempt{isClockRequest: true, sentAt: time.Now(), isAnswered: true})
 	l.output.enqueueBytes(l.nodeClock.AppendDeadline(nil, l.createdAt))
 }
 
@@ -87,14 +86,14 @@ func (l *link) requestNodeClock() {
 func (s *session) completeHandshake(l *link, clockReply []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	l.sendWaitingAttempts(clockReply)
+	l.sendWaitingAttempts(clockReply, l.createdAt)
 }
 
-func (l *link) sendWaitingAttempts(clockReply []byte) {
+func (l *link) sendWaitingAttempts(clockReply []byte, sentAt time.Time) {
 	if l.isExpired {
 		return
 	}
-	l.recordNodeClock(clockReply)
+	l.recordNodeClock(clockReply, sentAt)
 	for _, a := range l.attempts[len(l.attempts)-l.unsentCount:] {
 		l.encodeAttempt(a)
 		l.updateWriteTimeout()
@@ -110,11 +109,11 @@ func (s *session) isTransferringSince(l *link, startedAt time.Time) bool {
 // isDelayedByTransfer reports whether the ordered request a may wait beyond its timeout. A write keeps its deadline at
 // the node, and waits only behind an unanswered read, whose reply the client gets first in any case.
 func (s *session) isDelayedByTransfer(a *attempt) bool {
-	if !a.isSent || a.failure != "" || !s.isTransferringSince(a.link, a.requests[0].startedAt) {
+	if !a.isSent || a.failure != "" || !s.isTransferringSince(a.link, a.request.startedAt) {
 		return false
 	}
 	oldest := a.link.attempts[0]
-	return oldest.needsReplies() && !oldest.requests[0].isWrite
+	return !oldest.isAnswered && !oldest.request.isWrite
 }
 
 // expireOrdered takes the mutex. The attempt stays on its link, whose reply is then discarded.
@@ -130,18 +129,18 @@ func (s *session) expireOrdered(a *attempt) {
 	}
 	l := a.link
 	if a.failure == "" {
-		a.failure = fmt.Sprintf("the proxy has no reply from %s after %v", l.node.address, a.requests[0].timeout)
-		s.removeOrdered(a.requests[0].slot)
+		a.failure = fmt.Sprintf("the proxy has no reply from %s after %v", l.node.GetAddress(), a.request.timeout)
+		s.removeOrdered(a.request.slot)
 		if !l.isEstablished || a.isLinkRequired { // The write must not be sent, and no EXEC may follow the WATCH.
 			l.isExpired = true
 			l.close()
 		}
 		// Later requests must not wait behind a reply that nobody needs. Without deadlines, only l keeps them behind its writes.
-		if !a.requests[0].isWrite && l.nodeClock.HasReading() {
+		if !a.request.isWrite && l.nodeClock.HasSample() {
 			s.detachLink(l)
 		}
 	}
-	if a.isSent && a.requests[0].isWrite {
+	if a.isSent && a.request.isWrite {
 		s.answerOrdered(a, command.EncodeUncertain(a.failure))
 	} else {
 		s.refuseOrdered(a, a.failure)
@@ -153,12 +152,11 @@ func (s *session) answerOrdered(a *attempt, reply []byte) {
 		a.timer.Stop()
 	}
 	if a.isLinkRequired && isRefusal(reply) {
-		if s.hasWatchFailed = s.hasWatchFailed || a.link == s.watchLink; a.requests[0].skippedCount > 0 {
+		if s.hasWatchFailed = s.hasWatchFailed || a.link == s.watchLink; a.request.skippedCount > 0 {
 			reply = encodeAbort(reply) // A library would resend the transaction without its WATCH.
 		}
 	}
-	s.releaseReplies(a)
-	s.answerRequest(a.requests[0], reply)
+	s.answerRequest(a.request, reply)
 }
 
 func (s *session) refuseOrdered(a *attempt, reason string) {

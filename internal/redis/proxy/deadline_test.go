@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/redis/protocol"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/routing"
 )
 
-var withShortTimeout = Options{AnswerTimeout: 3 * time.Second, HedgeDelay: testTimeout}
+var withShortTimeout = newOptions(3*time.Second, testTimeout)
 
 func TestUncertainFollowsTheDeadlineOfTheWrite(t *testing.T) {
 	for name, closesConnection := range map[string]bool{"silence": false, "lost connection": true} {
@@ -82,15 +82,15 @@ func TestBulkLoadIsLimitedToAWindow(t *testing.T) {
 func TestOldReadingOfTheNodeClockIsRenewedBeforeAWrite(t *testing.T) {
 	c := startProxy(t, withoutHedging)
 	c.nodes[0].hasDeadlines.Store(true)
-	client := c.connectClient("GET bar")
-	c.nodes[0].expectCommands("GET bar").sendReplies("+0")
-	client.expectReplies("+0")
-	target, _ := c.proxy.router.selectNode(0, nil, false)
-	var oldClock respclient.NodeClock // The fake node's clock was zero an hour ago.
-	oldClock.RecordReply(&protocol.Reply{Elements: make([]protocol.Reply, 2)}, time.Now().Add(-time.Hour))
-	target.pool.mutex.Lock()
-	target.pool.idle[0].nodeClock = oldClock
-	target.pool.mutex.Unlock()
+	client := c.connectClient("SET bar 0")
+	c.nodes[0].expectCommands("SET bar 0").sendReplies("+OK")
+	client.expectReplies("+OK")
+	pool := c.proxy.getLinkPool(c.proxy.router.SelectOrderedNode(0, nil))
+	var oldClock routing.DeadlineClock // The fake node's clock was zero an hour ago.
+	oldClock.RecordReply(&protocol.Reply{Elements: make([]protocol.Reply, 2)}, time.Now().Add(-time.Hour), time.Now().Add(-time.Hour))
+	pool.mutex.Lock()
+	pool.idle[0].nodeClock = oldClock
+	pool.mutex.Unlock()
 	startTime := time.Now()
 	client.sendCommands("SET bar 1")
 	write := c.nodes[0].expectCommands("SET bar 1")
@@ -150,8 +150,8 @@ func TestKeyspaceCommandBehindAWriteDoesNotRestartTheTimeout(t *testing.T) {
 	c := startProxy(t, withShortTimeout)
 	client := c.connectClient("INCR bar", "DBSIZE", "INCR foo")
 	c.nodes[0].expectCommands("INCR bar")
-	c.nodes[1].expectCommands("DBSIZE")
 	client.expectReplies("-UNCERTAIN", "-TRYAGAIN no node answered", "-TRYAGAIN timeout before")
+	c.nodes[1].discardCommands("DBSIZE")
 }
 
 func TestAnswerToAnEarlierWriteLetsNoWriteOvertakeAnAbandonedOne(t *testing.T) {

@@ -21,21 +21,13 @@ type deferredReads struct {
 	replySize int
 }
 
-// canDefer reports whether the next reply of a, which exceeds the memory limit, can be read again later.
-func (s *session) canDefer(a *attempt) bool {
-	return a.batch != nil && a.requests[a.replyCount].call.memorySize <= 2*s.getMemoryLimit()
+func (s *session) canRetainReply(size int) bool {
+	return size <= largeReplySize || s.getMemorySize() <= 2*s.getMemoryLimit()
 }
 
-// truncateAttempt finishes a with the replies that it has. Its link discards the others.
-func (s *session) truncateAttempt(a *attempt, l *link, replySize int) {
-	a.isAnswered, a.batch.successors.replySize = true, replySize
-	s.detachLink(l)
-	s.finishAttempt(a.batch, l, append([][]byte{}, s.releaseReplies(a)...))
-}
-
-// deferReads queues the reads that b has left unanswered.
-func (s *session) deferReads(b *readBatch, answeredCount int) {
-	requests := slices.Concat(b.requests[answeredCount:], b.successors.requests)
+// deferReads queues the reads that a batch has left unanswered, and its successors.
+func (s *session) deferReads(unanswered []request, successors deferredReads) {
+	requests := slices.Concat(unanswered, successors.requests)
 	if len(requests) == 0 {
 		return
 	}
@@ -45,7 +37,7 @@ func (s *session) deferReads(b *readBatch, answeredCount int) {
 	index, _ := slices.BinarySearchFunc(s.deferred, requests[0].call.sequence, func(d deferredReads, sequence uint64) int {
 		return cmp.Compare(d.requests[0].call.sequence, sequence)
 	})
-	s.deferred = slices.Insert(s.deferred, index, deferredReads{requests, b.successors.replySize})
+	s.deferred = slices.Insert(s.deferred, index, deferredReads{requests, successors.replySize})
 }
 
 // resumeDeferredReads sends the oldest deferred reads that probably fit. The client's next reply is read in any case.
@@ -55,22 +47,28 @@ func (s *session) resumeDeferredReads() {
 	}
 	for len(s.deferred) > 0 {
 		next := s.deferred[0]
-		count := min((s.getMemoryLimit()-s.memorySize)/next.replySize, len(next.requests))
+		if first := next.requests[0]; first.call.memorySize > 2*s.getMemoryLimit() { // The replies of one split command never fit.
+			s.deferred[0], s.deferred = deferredReads{}, s.deferred[1:]
+			delete(s.slots, first.slot)
+			s.deferReads(next.requests[1:], deferredReads{replySize: next.replySize})
+			s.answerRequest(first, command.EncodeTryAgain(discardReason))
+			continue
+		}
+		count := min((s.getMemoryLimit()-s.getMemorySize())/next.replySize, len(next.requests))
 		if s.unsentSize == 0 && next.requests[0].call == s.calls[0] && s.resumedCount == 0 {
 			count = max(count, 1)
 		}
 		if count <= 0 {
 			break
 		}
-		b := &readBatch{requests: next.requests[:count], successors: deferredReads{next.requests[count:], next.replySize}, isResumed: true, reservedSize: count * next.replySize}
-		for index, r := range b.requests {
-			b.requests[index].startedAt, b.payload = time.Now(), append(b.payload, r.payload...) // As under backpressure, it counts as unread.
-		}
-		if slot := b.requests[0].slot; slot != noSlot {
-			s.slots[slot] = slotState{batch: b}
+		b := s.openBatch(next.requests[0].slot)
+		b.successors, b.isResumed, b.reservedSize = deferredReads{next.requests[count:], next.replySize}, true, count*next.replySize
+		for _, r := range next.requests[:count] {
+			r.startedAt = time.Now() // As under backpressure, it counts as unread.
+			b.addRequest(r)
 		}
 		s.addMemoryUsage(b.reservedSize)
-		s.deferred[0], s.deferred, s.openBatches, s.resumedCount = deferredReads{}, s.deferred[1:], append(s.openBatches, b), s.resumedCount+1
+		s.deferred[0], s.deferred, s.resumedCount = deferredReads{}, s.deferred[1:], s.resumedCount+1
 	}
 	s.sendOpenBatches()
 }

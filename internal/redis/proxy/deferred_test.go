@@ -71,7 +71,6 @@ func TestDeferredReadsKeepTheirOrderAndTheMemoryLimit(t *testing.T) {
 func TestOneFailureAnswersAllDeferredReads(t *testing.T) {
 	t.Parallel()
 	c := startProxyWithoutMemory(t)
-	c.proxy.budget.debt.Store(1 << 40) // No other node gets the refused read.
 	commands := []string{"GET {bar}1", "GET {bar}2", "GET {bar}3", "GET {bar}4"}
 	client := c.connectClient(commands...)
 	value := strings.Repeat("v", 2*minSessionMemory)
@@ -80,7 +79,9 @@ func TestOneFailureAnswersAllDeferredReads(t *testing.T) {
 		last.sendReplies(fmt.Sprint("$", len(value)), value)
 	}
 	client.expectReplies("$")
-	c.nodes[0].expectCommands(commands[1]).sendReplies("-TRYAGAIN timeout")
+	for _, n := range c.nodes {
+		n.expectCommands(commands[1]).sendReplies("-TRYAGAIN timeout")
+	}
 	client.expectReplies("-TRYAGAIN timeout", "-TRYAGAIN", "-TRYAGAIN")
 	client.sendCommands("SET bar 1")
 	c.nodes[0].expectCommands("SET bar 1").sendReplies("+OK")
@@ -101,11 +102,11 @@ func TestLargeReadsBehindAWriteOfTheirSlotSucceed(t *testing.T) {
 	client := c.connectClient(append([]string{"GET foo"}, commands...)...)
 	blocker := c.nodes[1].expectCommands("GET foo") // The later replies wait for it.
 	c.nodes[0].expectCommands(commands...).sendReplies("+OK", fmt.Sprint("$", len(value)), value, fmt.Sprint("$", len(value)), value)
-	target, _ := c.proxy.router.selectNode(0, nil, false)
+	pool := c.proxy.getLinkPool(c.proxy.router.SelectOrderedNode(0, nil))
 	require.Eventually(t, func() bool {
-		target.pool.mutex.Lock()
-		defer target.pool.mutex.Unlock()
-		return len(target.pool.idle) > 0
+		pool.mutex.Lock()
+		defer pool.mutex.Unlock()
+		return len(pool.idle) > 0
 	}, testTimeout, time.Millisecond)
 	blocker.sendReplies("+foo")
 	client.expectReplies("+foo", "+OK", "$")
@@ -116,7 +117,7 @@ func TestLargeReadsBehindAWriteOfTheirSlotSucceed(t *testing.T) {
 
 func TestReadsBehindASlowTransferOfLargeRepliesWaitForIt(t *testing.T) {
 	t.Parallel()
-	c := startProxy(t, Options{AnswerTimeout: withShortTimeout.AnswerTimeout, HedgeDelay: withShortTimeout.AnswerTimeout})
+	c := startProxy(t, newOptions(withShortTimeout.AnswerTimeout, withShortTimeout.AnswerTimeout))
 	const readCount = 20
 	commands := append(slices.Repeat([]string{"GET bar"}, readCount), "GET b")
 	client := c.connectClient(commands...)

@@ -77,7 +77,7 @@ func (s *session) dispatchCommand(arguments [][]byte) error {
 		s.submitRequest(request{call: s.addCall(1, nil), slot: slot, payload: appendCommand(nil, arguments), isWrite: isWrite}, nil)
 		return nil
 	}
-	if isWrite && s.identity.hasCredentials && !s.checkPermissions(arguments) {
+	if isWrite && s.identity.UserName != "" && !s.checkPermissions(arguments) {
 		return nil
 	}
 	parts, merge := resp.SplitBySlot(spec, arguments)
@@ -92,8 +92,10 @@ func (s *session) dispatchCommand(arguments [][]byte) error {
 // If the node refuses it, that is the command's reply.
 func (s *session) checkPermissions(arguments [][]byte) (isAllowed bool) {
 	check := s.addCall(1, func(replies [][]byte) []byte { return bytes.TrimPrefix(replies[0], []byte(command.ReplyOK)) })
-	payload := protocol.AppendCommand(appendCommand(protocol.AppendCommand(nil, "MULTI"), arguments), "DISCARD")
-	s.submitRequest(request{call: check, slot: noSlot, payload: payload, skippedCount: 2, isDryRun: true}, nil)
+	payload := protocol.AppendCommand(nil, s.getOrigin().BuildCommand()...)
+	payload = protocol.AppendCommand(payload, "CLIENT", "DEADLINE", "1") // For require_deadline. It does not affect reads.
+	payload = protocol.AppendCommand(appendCommand(protocol.AppendCommand(payload, "MULTI"), arguments), "DISCARD")
+	s.submitRequest(request{call: check, slot: noSlot, payload: payload, skippedCount: 4, isDryRun: true}, nil)
 	return s.waitForSuccess(check)
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/redis/routing"
 )
 
 // testTimeout only ends a test that has already failed.
@@ -28,6 +29,9 @@ type receivedCommand struct {
 	connection net.Conn
 	// deadline is that of the connection's last CLIENT DEADLINE.
 	deadline time.Time
+	// priority is that of the connection's handshake.
+	priority          string
+	followsClockBound bool
 }
 
 func (r receivedCommand) sendReplies(lines ...string) {
@@ -36,15 +40,17 @@ func (r receivedCommand) sendReplies(lines ...string) {
 
 func encodeLines(lines ...string) []byte { return []byte(strings.Join(lines, "\r\n") + "\r\n") }
 
-// fakeNode answers HELLO, the query CLIENT PRIORITY, CLIENT DEADLINE and CLUSTER ROUTES itself.
+// fakeNode answers the handshake, HELLO, CLIENT CLOCK, the query CLIENT PRIORITY, CLIENT DEADLINE and CLUSTER ROUTES itself.
 type fakeNode struct {
 	t        *testing.T
 	listener net.Listener
 	commands chan receivedCommand
 	routes   atomic.Pointer[string]
 	// Without hasDeadlines, the node has an earlier release.
-	hasDeadlines atomic.Bool
-	removedUser  atomic.Pointer[string]
+	hasDeadlines     atomic.Bool
+	removedUser      atomic.Pointer[string]
+	hasRejectedProbe atomic.Bool
+	routesQueryCount atomic.Int32
 	// With isLoginRefused, the node has no majority and knows no password.
 	isLoginRefused atomic.Bool
 }
@@ -87,13 +93,14 @@ func (n *fakeNode) serveConnection(socket net.Conn) {
 	defer connection.Close()
 	reader, parsed := protocol.Reader{Source: connection}, protocol.Reply{}
 	clockOrigin, deadline, userName := time.Now().Add(-time.Hour), time.Time{}, ""
+	isInHandshake, hasClockBound, priority := true, false, ""
 	for reader.ReadReply(&parsed) == nil {
 		var words []string
 		for _, element := range parsed.Elements {
 			words = append(words, string(element.Data))
 		}
-		switch received, routes := (receivedCommand{strings.Join(words, " "), connection, deadline}), n.routes.Load(); {
-		case n.isLoginRefused.Load() && words[0] == "HELLO" && len(words) > 3:
+		switch received, routes := (receivedCommand{strings.Join(words, " "), connection, deadline, priority, hasClockBound}), n.routes.Load(); {
+		case n.isLoginRefused.Load() && words[0] == "AUTH":
 			connection.queueReply(encodeLines("-CLUSTERDOWN a majority of the voters is unreachable"))
 		case n.isLoginRefused.Load():
 			connection.queueReply(encodeLines("-NOAUTH Authentication required."))
@@ -108,6 +115,15 @@ func (n *fakeNode) serveConnection(socket net.Conn) {
 			connection.queueReply(encodeLines("+NORMAL"))
 		case strings.HasPrefix(received.text, "CLIENT ORIGIN"): // As in release b1d367f.
 			connection.queueReply(encodeLines("-ERR unknown subcommand"))
+		case isInHandshake && words[0] == "AUTH":
+			userName = words[1]
+			connection.queueReply(encodeLines("+OK"))
+		case isInHandshake && strings.HasPrefix(received.text, "CLIENT PRIORITY"):
+			priority = words[2]
+			connection.queueReply(encodeLines("+OK"))
+		case strings.HasPrefix(received.text, "CLIENT CLOCK"):
+			isInHandshake, hasClockBound = false, len(words) > 2
+			connection.queueReply(encodeLines("*3", ":1", fmt.Sprint(":", time.Since(clockOrigin).Microseconds()), ":0"))
 		case words[0] == "HELLO":
 			if connection.queueReply(encodeLines("*0")); len(words) > 3 {
 				userName = words[3]
@@ -118,13 +134,16 @@ func (n *fakeNode) serveConnection(socket net.Conn) {
 			connection.queueReply(encodeLines("*2", fmt.Sprint(":", time.Since(clockOrigin).Milliseconds()), ":0")) // The proxy must wait for deadlines before cluster version 8 too.
 		case strings.HasPrefix(received.text, "CLIENT DEADLINE"):
 			connection.queueReply(encodeLines("-ERR unknown subcommand"))
-		case words[0] == "CLUSTER" && n.removedUser.Load() != nil && *n.removedUser.Load() == userName:
+		case words[0] == "CLUSTER" && n.removedUser.Load() != nil && (userName == "" || *n.removedUser.Load() == userName):
 			connection.queueReply(encodeLines("-NOAUTH the user was removed"))
-		case words[0] == "CLUSTER" && routes == nil:
+			n.hasRejectedProbe.CompareAndSwap(false, userName != "")
+		case received.text == "CLUSTER MEMBERS":
 			connection.queueReply(encodeLines("-ERR unknown subcommand"))
 		case words[0] == "CLUSTER":
+			n.routesQueryCount.Add(1)
 			connection.queueReply(command.AppendBulk(nil, *routes))
 		default:
+			hasClockBound = false
 			connection.queueReply(nil)
 			n.commands <- received
 		}
@@ -145,6 +164,10 @@ func (n *fakeNode) expectCommands(expected ...string) (last receivedCommand) {
 		}
 	}
 	return last
+}
+
+func (n *fakeNode) waitForRejectedProbe() {
+	require.Eventually(n.t, func() bool { return n.hasRejectedProbe.Swap(false) }, testTimeout, time.Millisecond)
 }
 
 // testCluster has the nodes 0 and 1 in site a, each with a copy of everything, and the node 2 in site b.
@@ -168,6 +191,7 @@ func startProxy(t *testing.T, options Options) *testCluster {
 	var members []topology.Node
 	for index, siteName := range []string{"a", "a", "b"} {
 		n := &fakeNode{t: t, listener: listen(), commands: make(chan receivedCommand, 100)}
+		n.routes.Store(new(fmt.Sprintf(`{"site":%q,"can_serve":true}`, siteName)))
 		go func() {
 			for connection, err := n.listener.Accept(); err == nil; connection, err = n.listener.Accept() {
 				go n.serveConnection(connection)
@@ -179,11 +203,12 @@ func startProxy(t *testing.T, options Options) *testCluster {
 		})
 	}
 	var err error
-	options.Site, options.FallbackSites, options.FallbackDelay = "a", []string{"b"}, testTimeout
+	options.Site, options.FallbackSites, options.FallbackDelay, options.ProbeTimeout = "a", []string{"b"}, testTimeout, testTimeout
 	options.Cluster, err = topology.NewCluster(2, 2, []topology.Site{{Name: "a", Region: "a"}, {Name: "b", Region: "b", IsVoter: true}}, members)
 	require.NoError(t, err)
 	c.proxy, err = New(options)
 	require.NoError(t, err)
+	c.proxy.reader.OpenConnections(t.Context(), routing.Identity{})
 	ctx, cancel := context.WithCancel(context.Background())
 	listener, served := listen(), make(chan error)
 	c.address, c.stop = listener.Addr().String(), cancel
@@ -199,9 +224,20 @@ func startProxy(t *testing.T, options Options) *testCluster {
 }
 
 var (
-	withHedging    = Options{AnswerTimeout: testTimeout}
-	withoutHedging = Options{AnswerTimeout: testTimeout, HedgeDelay: testTimeout}
+	withHedging    = newOptions(testTimeout, 0)
+	withoutHedging = newOptions(testTimeout, testTimeout)
 )
+
+func newOptions(answerTimeout, hedgeDelay time.Duration) Options {
+	return Options{AnswerTimeout: answerTimeout, Options: routing.Options{HedgeDelay: hedgeDelay}}
+}
+
+// discardCommands allows for commands with text that the proxy sends only if their timeout has not ended yet.
+func (n *fakeNode) discardCommands(text string) {
+	for time.Sleep(100 * time.Millisecond); len(n.commands) > 0; {
+		n.expectCommands(text)
+	}
+}
 
 func (c *testCluster) expectNoCommand() {
 	c.t.Helper()

@@ -29,10 +29,10 @@ func TestKeyspaceCommandBehindAnUncertainWriteMeetsAnswerTimeout(t *testing.T) {
 			uncertainAt := time.Now()
 			client.expectReplies("-TRYAGAIN")
 			delays[index] = time.Since(uncertainAt)
-			c.nodes[1].expectCommands("DBSIZE")
 		})
 	}
 	group.Wait()
+	c.nodes[1].discardCommands("DBSIZE")
 	require.Less(t, slices.Max(delays[:]), options.AnswerTimeout/2, "DBSIZE got a timeout of its own")
 	require.Less(t, slices.Min(delays[:]), options.AnswerTimeout/20, "DBSIZE has no reply after AnswerTimeout")
 }

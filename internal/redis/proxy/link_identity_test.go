@@ -14,10 +14,10 @@ func TestLinkOfPreviousIdentityTakesNoRequest(t *testing.T) {
 	s := newSession(c.proxy, c.connectClient().connection, 1)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	key := linkKey{s.selectOrderedNode(0, nil), true}
-	defer s.getLink(key).close()
-	s.identity.hasCredentials = true
-	next := s.getLink(key)
+	target := s.selectOrderedNode(0, nil)
+	defer s.getLink(target).close()
+	s.identity.UserName = "app"
+	next := s.getLink(target)
 	defer next.close()
 	require.Equal(t, s.identity, next.identity)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/resp"
+	"github.com/leasekv/leasekv/internal/redis/routing"
 	"github.com/leasekv/leasekv/internal/redis/writerule"
 )
 
@@ -32,7 +33,8 @@ type request struct {
 	skippedCount int
 	isWrite      bool
 	origin       writerule.Origin
-	// isDryRun makes the first error among the skipped replies answer the request.
+	// isDryRun makes the first error among the skipped replies answer the request. Its payload starts with CLIENT ORIGIN,
+	// whose reply is ignored.
 	isDryRun bool
 	// timeout counts from startedAt.
 	startedAt      time.Time
@@ -47,16 +49,10 @@ type slotState struct {
 	orderedCount int
 }
 
-// linkKey keeps batches off the links of ordered requests, behind which they would seem late.
-type linkKey struct {
-	node      *node
-	isOrdered bool
-}
-
 type ordering struct {
 	slots map[topology.Slot]slotState
 	// links has the session's links that accept further requests.
-	links map[linkKey]*link
+	links map[*routing.Node]*link
 	// openBatches collect reads until the input is exhausted.
 	openBatches []*readBatch
 	// deferred is in the order of the calls. resumedCount counts the unanswered batches that have left it.
@@ -105,31 +101,28 @@ func (s *session) startInput(inputWait time.Duration, isBufferFull bool) {
 	s.mayHaveBacklog, s.receivedAt = isBufferFull || s.proxy.options.ListenerTLSConfig != nil, time.Now()
 }
 
-func (s *session) getLink(key linkKey) *link {
+func (s *session) getLink(target *routing.Node) *link {
 	// A link whose requests have timed out can outlast a change of identity.
-	if l := s.links[key]; l == nil || l.identity != s.identity {
-		s.links[key] = key.node.acquireLink(s, s.identity, true)
+	if l := s.links[target]; l == nil || l.identity != s.identity {
+		s.links[target] = s.acquireLink(target, true)
 	}
-	return s.links[key]
+	return s.links[target]
 }
 
 // detachLink keeps requests for further slots off l.
 func (s *session) detachLink(l *link) {
-	for _, key := range [...]linkKey{{l.node, false}, {l.node, true}} {
-		if s.links[key] == l {
-			delete(s.links, key)
-		}
+	if s.links[l.node] == l {
+		delete(s.links, l.node)
 	}
 }
 
-func (s *session) selectOrderedNode(slot topology.Slot, tried []*node) *node {
-	selected, _ := s.proxy.router.selectNode(slot, tried, false)
-	return selected
+func (s *session) selectOrderedNode(slot topology.Slot, tried []*routing.Node) *routing.Node {
+	return s.proxy.router.SelectOrderedNode(slot, tried)
 }
 
 // submitRequest may wait for the earlier requests of the slot. If required is not nil, the request must use that link.
 func (s *session) submitRequest(r request, required *link) {
-	if r.needsOrigin() {
+	if r.isWrite {
 		r.origin = s.getOrigin()
 	}
 	r.call.memorySize += len(r.payload) + requestOverhead
@@ -162,13 +155,13 @@ func (s *session) submitRequest(r request, required *link) {
 	if isRead && s.slots[r.slot].link == nil {
 		s.addToBatch(r)
 	} else {
-		s.sendOrdered(&attempt{requests: []request{r}, isLinkRequired: required != nil, link: required}, required)
+		s.sendOrdered(&attempt{request: r, isLinkRequired: required != nil, link: required}, required)
 	}
 }
 
 // sendOrdered sends the only request of a, of which no byte has been sent. If l is nil, it chooses the link.
 func (s *session) sendOrdered(a *attempt, l *link) {
-	r := a.requests[0]
+	r := a.request
 	state := s.slots[r.slot]
 	if r.isWrite && s.uncertainCalls[r.slot].call != nil {
 		s.refuseOrdered(a, "the write could overtake an earlier one of this pipeline, whose outcome is unknown")
@@ -181,7 +174,7 @@ func (s *session) sendOrdered(a *attempt, l *link) {
 	if l == nil {
 		if l = state.link; l == nil {
 			if target := s.selectOrderedNode(r.slot, a.unreachableNodes); target != nil {
-				l = s.getLink(linkKey{target, true})
+				l = s.getLink(target)
 			}
 		}
 	}
@@ -208,14 +201,14 @@ func (s *session) removeOrdered(slot topology.Slot) {
 // failOrdered handles an ordered request that removeOrdered has removed from its failed link. A read goes to the next
 // node only if it needs no order with the writes that the link has sent.
 func (s *session) failOrdered(a *attempt, writtenArguments map[string]bool, cause error) {
-	r, l := a.requests[0], a.link
-	reason := fmt.Sprintf("the proxy's connection to %s failed (%v)", l.node.address, cause)
+	r, l := a.request, a.link
+	reason := fmt.Sprintf("the proxy's connection to %s failed (%v)", l.node.GetAddress(), cause)
 	switch {
 	case errors.Is(cause, errSuperseded):
 		s.sendOrdered(a, nil)
 	case l.removalReply != nil:
 		s.answerOrdered(a, l.removalReply)
-	case a.isSent && r.isWrite && l.nodeClock.HasReading():
+	case a.isSent && r.isWrite && l.nodeClock.HasSample():
 		a.failure = reason
 		s.recordUncertainCall(r)
 	case a.isSent && r.isWrite:
@@ -232,8 +225,8 @@ func (s *session) failOrdered(a *attempt, writtenArguments map[string]bool, caus
 func collectWrittenArguments(attempts []*attempt) map[string]bool {
 	written := make(map[string]bool)
 	for _, a := range attempts {
-		if a.isSent && a.requests[0].isWrite {
-			for _, argument := range listArguments(a.requests[0].payload) {
+		if a.isSent && a.request.isWrite {
+			for _, argument := range listArguments(a.request.payload) {
 				written[argument] = true
 			}
 		}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/leasekv/leasekv/internal/redis/routing"
 )
 
 // maxDialCount bounds the concurrent dials to one node. After a stall every client needs a link at once, and the
@@ -25,25 +27,34 @@ type linkPool struct {
 	dialTokens chan struct{}
 }
 
+func (p *Proxy) getLinkPool(target *routing.Node) *linkPool {
+	pool, isFound := p.linkPools.Load(target)
+	if !isFound {
+		pool, _ = p.linkPools.LoadOrStore(target, &linkPool{dialTokens: make(chan struct{}, maxDialCount)})
+	}
+	return pool.(*linkPool)
+}
+
 // acquireLink returns an idle link, or a new one that queues commands until it has connected.
-func (n *node) acquireLink(owner *session, id identity, canBeSuperseded bool) *link {
-	n.pool.mutex.Lock()
-	defer n.pool.mutex.Unlock()
-	for index, l := range slices.Backward(n.pool.idle) {
-		if l.identity == id {
-			n.pool.idle = slices.Delete(n.pool.idle, index, index+1)
-			l.owner.Store(owner)
+func (s *session) acquireLink(target *routing.Node, canBeSuperseded bool) *link {
+	p := s.proxy.getLinkPool(target)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for index, l := range slices.Backward(p.idle) {
+		if l.identity == s.identity {
+			p.idle = slices.Delete(p.idle, index, index+1)
+			l.owner.Store(s)
 			return l
 		}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &link{node: n, identity: id, output: newSender(), close: cancel, createdAt: time.Now()}
-	l.owner.Store(owner)
-	l.output.enqueueBytes(l.nodeClock.AppendDeadline(id.encodeHello(), l.createdAt))
+	l := &link{node: target, pool: p, identity: s.identity, output: newSender(), close: cancel, createdAt: time.Now()}
+	l.owner.Store(s)
+	l.output.enqueueBytes(l.nodeClock.AppendDeadline(nil, l.createdAt))
 	if canBeSuperseded {
-		n.pool.queued = append(n.pool.queued, l)
+		p.queued = append(p.queued, l)
 	}
-	go l.runConnection(ctx, owner.proxy.router)
+	go l.runConnection(ctx, s.proxy)
 	return l
 }
 
@@ -60,7 +71,7 @@ func (p *linkPool) releaseLink(l *link) {
 }
 
 // supersedeQueuedLink needs the mutex.
-func (p *linkPool) supersedeQueuedLink(id identity) {
+func (p *linkPool) supersedeQueuedLink(id routing.Identity) {
 	hasIdentity := func(l *link) bool { return l.identity == id }
 	if index := slices.IndexFunc(p.queued, hasIdentity); index >= 0 && slices.ContainsFunc(p.idle, hasIdentity) {
 		p.queued[index].isSuperseded = true
@@ -70,7 +81,7 @@ func (p *linkPool) supersedeQueuedLink(id identity) {
 }
 
 // offerIdleLink follows the end of a superseded link, whose session may no longer have needed the idle one.
-func (p *linkPool) offerIdleLink(id identity) {
+func (p *linkPool) offerIdleLink(id routing.Identity) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.supersedeQueuedLink(id)
@@ -103,11 +114,11 @@ func (p *linkPool) removeIfIdle(l *link) (isRemoved bool) {
 }
 
 // dialInTurn fails with errSuperseded if an idle link appears before l may dial.
-func (l *link) dialInTurn(ctx context.Context, r *router) (net.Conn, error) {
+func (l *link) dialInTurn(ctx context.Context, router *routing.Router) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	p := &l.node.pool
-	if l.node.site == r.localSite { // The round trips to another site would make the limit too low.
+	p := l.pool
+	if router.IsInHomeSite(l.node) { // The round trips to another site would make the limit too low.
 		select {
 		case p.dialTokens <- struct{}{}:
 			defer func() { <-p.dialTokens }()
@@ -121,5 +132,5 @@ func (l *link) dialInTurn(ctx context.Context, r *router) (net.Conn, error) {
 	if isSuperseded {
 		return nil, errSuperseded
 	}
-	return r.options.dialNode(ctx, l.node.address)
+	return router.DialNode(ctx, l.node, l.identity)
 }

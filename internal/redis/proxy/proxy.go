@@ -9,17 +9,15 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/base/revocation"
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/resp"
+	"github.com/leasekv/leasekv/internal/redis/routing"
 )
 
 const (
@@ -32,19 +30,9 @@ const (
 
 // Options configures a Proxy. A duration of zero selects its default.
 type Options struct {
-	// Cluster gives the first routes. The nodes supply later ones.
-	Cluster *topology.Cluster
-	Site    string
-	// FallbackSites, if not nil, replaces the nearest sites as those that answer when Site cannot.
-	FallbackSites []string
-	// GetTLSConfig returns a new configuration for each connection to a node. It is nil for a cluster without TLS and users.
-	GetTLSConfig func() (*tls.Config, error)
+	routing.Options
 	// ListenerTLSConfig, if not nil, makes every client use TLS.
 	ListenerTLSConfig *tls.Config
-	// HedgeDelay is the age at which a read is also sent to another copy in the site. It defaults to 1 ms.
-	HedgeDelay time.Duration
-	// FallbackDelay is the same for any other node, and the timeout of a health check in the site. It defaults to 250 ms.
-	FallbackDelay time.Duration
 	// AnswerTimeout is how long a node may leave a command unanswered. It defaults to 4 s, which the nodes promise.
 	AnswerTimeout time.Duration
 }
@@ -52,42 +40,47 @@ type Options struct {
 // Proxy serves the clients of one listener.
 type Proxy struct {
 	options      Options
-	router       *router
-	budget       hedgeBudget
+	router       *routing.Router
+	reader       *routing.Reader
+	linkPools    sync.Map // From *routing.Node to *linkPool.
 	memorySize   atomic.Int64
 	inputMonitor resp.InputMonitor
 	// startedAt is zero on the clock of CLIENT DEADLINE.
 	startedAt time.Time
 }
 
-// New validates options. It opens no connection.
+// New starts the health checks of the nodes, which run until Serve returns.
 func New(options Options) (*Proxy, error) {
-	options.HedgeDelay = cmp.Or(options.HedgeDelay, time.Millisecond)
-	options.FallbackDelay = cmp.Or(options.FallbackDelay, 250*time.Millisecond)
-	options.AnswerTimeout = cmp.Or(options.AnswerTimeout, protocol.AnswerTimeout)
-	for _, name := range append([]string{options.Site}, options.FallbackSites...) {
-		if len(options.Cluster.HolderIntervals[name]) == 0 {
-			return nil, fmt.Errorf("site %q is not in the cluster, expected a name such as %q", name, options.Cluster.Sites[0].Name)
-		}
+	options.AnswerTimeout, options.Logger = cmp.Or(options.AnswerTimeout, protocol.AnswerTimeout), slog.Default()
+	router, err := routing.StartRouter(options.Options)
+	if err != nil {
+		return nil, err
 	}
-	p := &Proxy{options: options, startedAt: time.Now()}
-	p.router = newRouter(&p.options)
-	return p, nil
+	reader, err := routing.NewReader(router)
+	if err != nil {
+		router.Close()
+		return nil, err
+	}
+	return &Proxy{options: options, router: router, reader: reader, startedAt: time.Now()}, nil
+}
+
+func (p *Proxy) closeNodeConnections() {
+	p.reader.Close()
+	p.router.Close()
+	for _, pool := range p.linkPools.Range {
+		pool.(*linkPool).closeIdleLinks()
+	}
 }
 
 // Serve accepts clients from a TCP listener until ctx ends. It then closes listener, answers the commands that it has read, and returns nil.
 func (p *Proxy) Serve(ctx context.Context, listener net.Listener) error {
-	defer p.router.closeIdleLinks()
+	defer p.closeNodeConnections()
 	var group sync.WaitGroup
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	group.Go(func() { p.router.monitorNodes(ctx) })
 	group.Go(func() { p.inputMonitor.SampleSockets(ctx) })
-	if p.options.FallbackSites == nil {
-		group.Go(func() { p.router.maintainFallbackSites(ctx) })
-	}
 	var sessionCount atomic.Int32
 	for id := int64(1); ; id++ {
 		client, err := listener.Accept()
@@ -106,25 +99,4 @@ func (p *Proxy) Serve(ctx context.Context, listener net.Listener) error {
 			time.Sleep(100 * time.Millisecond)
 		}
 	}
-}
-
-func (o *Options) dialNode(ctx context.Context, address string) (net.Conn, error) {
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	if connection = wrapSocket(connection, nil); o.GetTLSConfig == nil {
-		return connection, nil
-	}
-	configuration, err := o.GetTLSConfig()
-	if err == nil {
-		configuration.ServerName, _, _ = net.SplitHostPort(address) // The dial has validated address.
-		encrypted := tls.Client(connection, configuration)
-		if err = encrypted.HandshakeContext(ctx); err == nil {
-			revocation.CloseWhenRevoked(encrypted, configuration.VerifyConnection)
-			return encrypted, nil
-		}
-	}
-	_ = connection.Close()
-	return nil, err
 }

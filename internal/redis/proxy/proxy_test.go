@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/redis/routing"
 )
 
 func TestLateReadsAreAnsweredTogetherByTheOtherCopy(t *testing.T) {
@@ -76,13 +78,12 @@ func checkUncertainWrite(t *testing.T, endWrite func(receivedCommand)) {
 // waitUntilSelected waits until writes of slot 0 go to the node with nodeIndex.
 func (c *testCluster) waitUntilSelected(nodeIndex int) {
 	require.Eventually(c.t, func() bool {
-		selected, _ := c.proxy.router.selectNode(0, nil, false)
-		return selected.address == c.nodes[nodeIndex].listener.Addr().String()
+		return c.proxy.router.SelectOrderedNode(0, nil).GetAddress() == c.nodes[nodeIndex].listener.Addr().String()
 	}, testTimeout, time.Millisecond)
 }
 
 func TestSilentNodesCauseTimeouts(t *testing.T) {
-	c := startProxy(t, Options{AnswerTimeout: time.Second, HedgeDelay: time.Second})
+	c := startProxy(t, newOptions(time.Second, time.Second))
 	client := c.connectClient("INCR bar", "GET bar")
 	c.nodes[0].expectCommands("INCR bar", "GET bar")
 	client.expectReplies("-UNCERTAIN", "-TRYAGAIN")
@@ -128,13 +129,13 @@ func TestProxyFollowsRoutesAndHealth(t *testing.T) {
 
 func TestRequestsThatWaitToDialTakeAnIdleLink(t *testing.T) {
 	c := startProxy(t, withoutHedging)
-	first := c.connectClient("GET bar")
-	established := c.nodes[0].expectCommands("GET bar")
-	target, _ := c.proxy.router.selectNode(0, nil, false)
+	first := c.connectClient("SET bar 0")
+	established := c.nodes[0].expectCommands("SET bar 0")
+	pool := c.proxy.getLinkPool(c.proxy.router.SelectOrderedNode(0, nil))
 	for range maxDialCount {
-		target.pool.dialTokens <- struct{}{}
+		pool.dialTokens <- struct{}{}
 	}
-	for _, commands := range [][]string{{"SET bar 1", "SET bar 2"}, {"GET bar", "GET bar"}} {
+	for _, commands := range [][]string{{"SET bar 1", "SET bar 2"}, {"SET bar 3", "GET bar"}} {
 		second := c.connectClient(commands...)
 		c.expectNoCommand()
 		established.sendReplies("+last")
@@ -193,32 +194,43 @@ func TestCommandsThatTheProxyAnswers(t *testing.T) {
 		"-ERR client-side", "+OK", "+QUEUED", "-EXECABORT", "+OK", "+RESET", "-ERR DISCARD without", "$-1", "+OK")
 }
 
-func TestBudgetLimitsTheShareOfHedges(t *testing.T) {
-	const readCount = 1_000_000
-	var budget hedgeBudget
-	hedgeCount := 0
-	for range readCount {
-		if budget.recordReads(1); budget.admitHedges(1, 1) {
-			hedgeCount++
+func TestEveryReadFollowsAClockBound(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	for _, commands := range [][]string{{"GET bar"}, {"SET bar 1", "GET {bar}2"}, {"WATCH bar"}} {
+		client := c.connectClient(commands...)
+		last := c.nodes[0].expectCommands(commands...)
+		require.True(t, last.followsClockBound, commands)
+		for range commands {
+			last.sendReplies("+OK")
+			client.expectReplies("+OK")
 		}
+		client.sendCommands("UNWATCH")
 	}
-	require.InDelta(t, 0.03, float64(hedgeCount)/readCount, 0.002)
-	for range hedgeReserve / 2 {
-		require.True(t, budget.admitHedges(1, 2), "older reads have a reserve")
-	}
+	c.nodes[0].expectCommands("UNWATCH").sendReplies("+OK")
+}
+
+func TestWaitingReadDelaysNoReadOfAnotherConnection(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	waitingClient := c.connectClient("GET bar")
+	waiting := c.nodes[0].expectCommands("GET bar")
+	other := c.connectClient("GET {bar}2")
+	c.nodes[0].expectCommands("GET {bar}2").sendReplies("+2")
+	other.expectReplies("+2")
+	waiting.sendReplies("+1")
+	waitingClient.expectReplies("+1")
 }
 
 func TestLowPriorityStaysWithItsClient(t *testing.T) {
 	c := startProxy(t, withoutHedging)
 	bulk := c.connectClient("CLIENT PRIORITY LOW")
-	// The first command configures the new link, and the second is the client's.
-	lowLink := c.nodes[1].expectCommands("CLIENT PRIORITY LOW", "CLIENT PRIORITY LOW")
-	lowLink.sendReplies("+OK", "+OK")
+	lowLink := c.nodes[1].expectCommands("CLIENT PRIORITY LOW")
+	require.Equal(t, "LOW", lowLink.priority, "the command changed a shared link")
+	lowLink.sendReplies("+OK")
 	bulk.expectReplies("+OK")
 	for _, client := range []*testClient{c.connectClient(), bulk} {
 		client.sendCommands("SET foo 1")
 		write := c.nodes[1].expectCommands("SET foo 1")
-		require.Equal(t, client == bulk, write.connection == lowLink.connection)
+		require.Equal(t, client == bulk, write.priority == "LOW")
 		write.sendReplies("+OK")
 		client.expectReplies("+OK")
 	}
@@ -247,27 +259,32 @@ func TestClientCommandsAffectNeitherAWatchNorOtherConnections(t *testing.T) {
 	c := startProxy(t, withoutHedging)
 	client := c.connectClient("CLIENT KILL ID 1", "WATCH bar", "CLIENT PRIORITY LOW", "MULTI", "INCR bar", "EXEC")
 	c.nodes[0].expectCommands("WATCH bar").sendReplies("+OK")
-	c.nodes[1].expectCommands("CLIENT PRIORITY LOW", "CLIENT PRIORITY LOW").sendReplies("+OK", "+OK")
+	c.nodes[1].expectCommands("CLIENT PRIORITY LOW").sendReplies("+OK")
 	c.nodes[0].expectCommands("MULTI", "INCR bar", "EXEC", "UNWATCH").sendReplies("+OK", "+QUEUED", "*1", ":1", "+OK")
 	client.expectReplies("-ERR CLIENT KILL", "+OK", "+OK", "+OK", "+QUEUED", "*1 :1")
 }
 
 func TestHealthChecksOutliveTheirUser(t *testing.T) {
 	c := startProxy(t, withoutHedging)
-	for _, text := range []string{"AUTH app secret", "AUTH support secret"} {
+	// Only one query belongs to the survey of the sites, so the probe has connected without a user.
+	require.Eventually(t, func() bool { return c.nodes[0].routesQueryCount.Load() > 1 }, testTimeout, time.Millisecond)
+	for _, userName := range []string{"app", "support"} {
+		text := "AUTH " + userName + " secret"
 		client := c.connectClient(text)
 		c.nodes[1].expectCommands(text).sendReplies("+OK")
 		client.expectReplies("+OK")
+		c.proxy.reader.OpenConnections(t.Context(), routing.Identity{UserName: userName, Password: "secret"}) // No later login has this user.
 	}
 	c.nodes[0].removedUser.Store(new("support"))
-	require.Eventually(t, c.proxy.router.identities.hasRejection.Load, testTimeout, time.Millisecond)
+	c.nodes[0].waitForRejectedProbe()
 	c.nodes[0].routes.Store(new(`{"site":"a"}`))
 	c.waitUntilSelected(1)
 
 	// A node that does not know the user stays unavailable.
 	c.nodes[0].removedUser.Store(new("app"))
-	time.Sleep(3 * healthCheckInterval)
-	c.waitUntilSelected(1)
+	c.nodes[0].waitForRejectedProbe()
+	time.Sleep(30 * time.Millisecond)
+	require.Equal(t, c.nodes[1].listener.Addr().String(), c.proxy.router.SelectOrderedNode(0, nil).GetAddress())
 }
 
 func TestTransactionsAndPartialBatchesCountTowardsTheMemoryLimit(t *testing.T) {

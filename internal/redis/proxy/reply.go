@@ -17,8 +17,19 @@ func isRefusal(reply []byte) bool {
 	return protocol.ClassifyReply(reply).IsTransient()
 }
 
-func isOverloadRefusal(reply []byte) bool {
-	return protocol.ClassifyReply(reply) == protocol.Overloaded
+// removedLoginReply answers the commands of a session whose credentials a node no longer accepts.
+var removedLoginReply = command.AppendError(nil, protocol.Error("NOAUTH the user or password of this connection is no longer valid"))
+
+// selectReply takes the reply to the last command of r, and the first error among the skipped replies, or nil.
+func (r request) selectReply(last, firstError []byte) []byte {
+	switch {
+	case firstError != nil && r.isDryRun:
+		return firstError
+	case firstError != nil && protocol.ClassifyReply(last) == protocol.Aborted:
+		return encodeAbort(firstError)
+	default:
+		return last
+	}
 }
 
 func encodeAbort(errorReply []byte) []byte {

@@ -8,12 +8,14 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/resp"
+	"github.com/leasekv/leasekv/internal/redis/routing"
 )
 
 // These limits are those of a node.
@@ -51,7 +53,7 @@ type session struct {
 	// calls has the commands whose replies are not in output yet, oldest first.
 	calls      []*call
 	callCount  uint64
-	memorySize int
+	memorySize atomic.Int64
 	unsentSize int // Of the replies in output.
 	// isClosing ends the execution of commands. isInputStopped lets those that were read finish.
 	isClosing, isInputStopped bool
@@ -62,13 +64,13 @@ type session struct {
 }
 
 func newSession(p *Proxy, socket net.Conn, id int64) *session {
-	s := &session{proxy: p, id: id, output: newSender(), clientState: clientState{identity: identity{protocol: 2}}}
+	s := &session{proxy: p, id: id, output: newSender()}
 	s.arrivals = p.inputMonitor.TrackSocket(socket)
 	if s.client = wrapSocket(socket, s.arrivals); p.options.ListenerTLSConfig != nil {
 		s.client = tls.Server(s.client, p.options.ListenerTLSConfig)
 	}
 	s.progress.L, s.abandonment = &s.mutex, resp.AbandonmentDetector{Socket: socket, Stalls: &p.inputMonitor.Stalls}
-	s.slots, s.links, s.uncertainCalls = make(map[topology.Slot]slotState), make(map[linkKey]*link), make(map[topology.Slot]uncertainCall)
+	s.slots, s.links, s.uncertainCalls = make(map[topology.Slot]slotState), make(map[*routing.Node]*link), make(map[topology.Slot]uncertainCall)
 	return s
 }
 
@@ -170,7 +172,7 @@ func (s *session) executeCommands(parser *protocol.Parser, input []byte) (unpars
 		}
 		if input = input[size:]; len(arguments) > 0 {
 			if s.waitUntil(func() bool {
-				return len(s.calls) < maxPipelineDepth && s.memorySize < s.getMemoryLimit() && s.bulkWindow.hasCapacity()
+				return len(s.calls) < maxPipelineDepth && s.getMemorySize() < s.getMemoryLimit() && s.bulkWindow.hasCapacity()
 			}) {
 				s.receivedAt = time.Now()
 			}
@@ -226,8 +228,11 @@ func (s *session) getMemoryLimit() int {
 	return maxSessionMemory
 }
 
+func (s *session) getMemorySize() int { return int(s.memorySize.Load()) }
+
+// addMemoryUsage needs no mutex.
 func (s *session) addMemoryUsage(size int) {
-	s.memorySize += size
+	s.memorySize.Add(int64(size))
 	s.proxy.memorySize.Add(int64(size))
 }
 

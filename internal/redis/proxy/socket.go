@@ -11,7 +11,7 @@ import (
 	"github.com/leasekv/leasekv/internal/redis/resp"
 )
 
-// rawSocket makes its own system calls, and reports those that read to arrivals, unless that is nil.
+// rawSocket makes its own system calls, and reports those that read to arrivals.
 type rawSocket struct {
 	*net.TCPConn
 	arrivals *resp.ArrivalTracker
@@ -40,9 +40,6 @@ func (s rawSocket) Read(buffer []byte) (size int, err error) {
 }
 
 func (s rawSocket) receiveAndTrack(descriptor uintptr, buffer []byte) (int, error) {
-	if s.arrivals == nil {
-		return receiveBytes(descriptor, buffer)
-	}
 	for {
 		startedAt := time.Now()
 		size, err := receiveBytes(descriptor, buffer)

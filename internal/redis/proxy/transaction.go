@@ -70,7 +70,7 @@ func (s *session) handleExec(arguments [][]byte) error {
 		return command.Error("EXECABORT Transaction discarded because of previous errors.")
 	case s.hasWatchFailed || s.watchLink != nil && s.watchLink.hasFailed:
 		s.pauseInput(resp.FailedWatchDelay - time.Since(s.arrivals.GetArrivalTime()))
-		s.answerLocally(command.AppendNullArray(nil, s.identity.protocol))
+		s.answerLocally(command.AppendNullArray(nil, s.getProtocolVersion()))
 	default:
 		if t.slot == noSlot && s.watchLink != nil {
 			t.slot = s.watchedSlot
@@ -105,7 +105,7 @@ func (s *session) handleWatch(arguments [][]byte) error {
 		s.watchLink, s.hasWatchFailed = nil, true
 	}
 	if s.watchLink == nil {
-		s.watchLink, s.watchedSlot = s.selectOrderedNode(slot, nil).acquireLink(s, s.identity, false), slot
+		s.watchLink, s.watchedSlot = s.acquireLink(s.selectOrderedNode(slot, nil), false), slot
 	}
 	s.submitRequest(request{call: s.addCall(1, resp.ConvertWatchReply), slot: slot, payload: appendCommand(nil, arguments)}, s.watchLink)
 	return nil
@@ -114,7 +114,7 @@ func (s *session) handleWatch(arguments [][]byte) error {
 // endWatch clears the watched keys at the node too, after which the link returns to the pool.
 func (s *session) endWatch() {
 	if l := s.watchLink; l != nil && !l.hasFailed {
-		l.sendAttempt(&attempt{requests: []request{{}}, batch: &readBatch{payload: protocol.AppendCommand(nil, "UNWATCH"), isAnswered: true}})
+		l.sendAttempt(newInternalAttempt("UNWATCH"))
 	}
 	s.watchLink, s.hasWatchFailed = nil, false
 }

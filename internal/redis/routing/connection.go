@@ -19,6 +19,8 @@ type Identity struct {
 	UsesRESP3          bool
 	// IsLowPriority selects the bulk mode of CLIENT PRIORITY LOW.
 	IsLowPriority bool
+	// IsNormalPriority overrides the bulk attribute of the user.
+	IsNormalPriority bool
 }
 
 // rejectionError is a failure of a handshake that another attempt or another node would repeat.
@@ -26,7 +28,8 @@ type rejectionError struct{ error }
 
 func (e rejectionError) Unwrap() error { return e.error }
 
-func isRejection(err error) bool {
+// IsRejection reports whether err is a node's rejection of an Identity. It then wraps a protocol.Error.
+func IsRejection(err error) bool {
 	_, isFound := errors.AsType[rejectionError](err)
 	return isFound
 }
@@ -34,7 +37,7 @@ func isRejection(err error) bool {
 // poolKey selects the connections that can carry a request to a node.
 type poolKey struct {
 	identity Identity
-	node     *node
+	node     *Node
 }
 
 // connection has completed its handshake.
@@ -66,7 +69,10 @@ func (r *Router) dialNode(ctx context.Context, key poolKey) (*connection, error)
 		err = c.startTLS(r.options.GetTLSConfig, key.node.address)
 	}
 	if c.reader = (protocol.Reader{Source: c.Conn, AcceptsRESP3: key.identity.UsesRESP3}); err == nil {
-		err = c.runHandshake(key)
+		sentAt := readClock()
+		if err = c.runHandshake(key); IsRejection(err) && r.options.GetProbeIdentity == nil {
+			r.recordRejectedLogin(key.node.site, readClock()-sentAt)
+		}
 	}
 	if !stop() {
 		err = fmt.Errorf("handshake: %w", context.Cause(ctx))
@@ -76,6 +82,15 @@ func (r *Router) dialNode(ctx context.Context, key poolKey) (*connection, error)
 		return nil, err
 	}
 	return c, nil
+}
+
+// dialForRequests also offers an accepted identity to the probes.
+func (r *Router) dialForRequests(ctx context.Context, key poolKey) (*connection, error) {
+	c, err := r.dialNode(ctx, key)
+	if err == nil {
+		r.identities.addIdentity(key.identity)
+	}
+	return c, err
 }
 
 func (c *connection) startTLS(getConfig func() (*tls.Config, error), address string) error {
@@ -106,6 +121,8 @@ func (c *connection) runHandshake(key poolKey) error {
 	}
 	if key.identity.IsLowPriority {
 		commands = append(commands, []string{"CLIENT", "PRIORITY", "LOW"})
+	} else if key.identity.IsNormalPriority {
+		commands = append(commands, []string{"CLIENT", "PRIORITY", "NORMAL"})
 	}
 	var encoded []byte
 	for _, arguments := range commands {
@@ -132,7 +149,7 @@ func (c *connection) readResult(reply *protocol.Reply) error {
 	switch err := c.reader.ReadReply(reply); {
 	case err != nil || reply.Kind != protocol.KindError:
 		return err
-	case reply.HasErrorCode("WRONGPASS", "NOAUTH", "NOPERM"):
+	case reply.HasErrorCode("WRONGPASS", "NOAUTH", "NOPERM"), bytes.HasPrefix(reply.Data, []byte("ERR AUTH")): // The last is from a cluster without users.
 		return rejectionError{protocol.Error(reply.Data)}
 	default:
 		return protocol.Error(reply.Data)

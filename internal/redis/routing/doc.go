@@ -1,4 +1,4 @@
-// Package routing sends encoded commands to the nodes of a cluster, for the Go client and the data tools.
+// Package routing sends encoded commands to the nodes of a cluster, for the Go client, the proxy and the data tools.
 //
 // A Router knows the sites, their slot maps, and each node's health and clock. A Reader hedges reads between copies, and
 // a Writer sends writes with deadlines. They share no connection and no mutex. Each request names its own Identity, and

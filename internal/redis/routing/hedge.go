@@ -9,10 +9,9 @@ import (
 
 const (
 	// minHedgeDelay exceeds the time in which an idle machine wakes a thread.
-	minHedgeDelay = 300 * time.Microsecond
-	// fallbackDelay is how much later than a hedge a read goes to a node that is no holder in its site.
-	fallbackDelay  = 100 * time.Millisecond
-	initialLatency = 500 * time.Microsecond
+	minHedgeDelay        = 300 * time.Microsecond
+	defaultFallbackDelay = 100 * time.Millisecond
+	initialLatency       = 500 * time.Microsecond
 )
 
 // latencyEstimate follows the 75th percentile of a node's read latency. A sample changes it by at most 5%, however long a
@@ -34,7 +33,7 @@ func (e *latencyEstimate) addSample(sample time.Duration) {
 }
 
 // getHedgeDelay follows the fastest of holders, so that a slow copy does not postpone the hedges that avoid it.
-func getHedgeDelay(holders []*node) time.Duration {
+func getHedgeDelay(holders []*Node) time.Duration {
 	latency := time.Duration(0)
 	for _, holder := range holders {
 		if candidate := holder.latency.getLatency(); latency == 0 || candidate < latency {

@@ -11,7 +11,7 @@ import (
 func TestHedgeDelayFollowsTheFasterCopyThroughStalls(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, latency := range []time.Duration{200 * time.Microsecond, 2 * time.Millisecond, 40 * time.Millisecond} {
-		holders := []*node{new(node), new(node)}
+		holders := []*Node{new(Node), new(Node)}
 		for index := range 1000 {
 			sample := latency + time.Duration(random.Int64N(int64(latency/4)))
 			if index%10 == 0 {

@@ -3,6 +3,7 @@ package routing
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -16,15 +17,18 @@ const (
 	probeInterval = 500 * time.Millisecond
 	// suspectProbeInterval applies to a node that is late or down.
 	suspectProbeInterval = 50 * time.Millisecond
-	// probeTimeout, beyond two round trips, marks a node as down.
-	probeTimeout = 250 * time.Millisecond
+	defaultProbeTimeout  = 250 * time.Millisecond
 )
+
+var errCannotServe = errors.New("the node is stopping, loading or cut off from the voters")
 
 // nodeProbe is the connection on which a node is asked for its health, routes and clock.
 type nodeProbe struct {
 	// isBusy gives one goroutine the other fields.
 	isBusy      atomic.Bool
 	startedAt   instant
+	identity    Identity
+	isRejected  bool
 	connection  *connection
 	stopClosing func() bool
 }
@@ -41,7 +45,7 @@ func (p *nodeProbe) closeConnection() {
 func (r *Router) monitorNodes() {
 	ticker := time.NewTicker(suspectProbeInterval)
 	defer ticker.Stop()
-	listedAt := make(map[*node]instant)
+	listedAt := make(map[*Node]instant)
 	for {
 		now := readClock()
 		for _, s := range r.getSites() {
@@ -64,11 +68,11 @@ func (r *Router) monitorNodes() {
 	}
 }
 
-func (r *Router) startProbeIfDue(n *node, now instant) {
+func (r *Router) startProbeIfDue(n *Node, now instant) {
 	if n.probe.isBusy.Load() {
 		return
 	}
-	if isSuspect := n.isDown.Load() || n.lateSince.Load() != 0; isSuspect || n.probe.startedAt == 0 || now-n.probe.startedAt >= probeInterval {
+	if isSuspect := n.isDown.Load() && !n.probe.isRejected || n.lateSince.Load() != 0; isSuspect || n.probe.startedAt == 0 || now-n.probe.startedAt >= probeInterval {
 		n.probe.isBusy.Store(true)
 		n.probe.startedAt = now
 		r.goroutines.Go(func() {
@@ -79,8 +83,8 @@ func (r *Router) startProbeIfDue(n *node, now instant) {
 }
 
 // probeNode keeps waiting after probeTimeout, so that a paused node is used again as soon as it resumes.
-func (r *Router) probeNode(n *node) {
-	timeout := time.AfterFunc(probeTimeout+2*n.site.getRoundTrip(), func() { n.isDown.Store(true) })
+func (r *Router) probeNode(n *Node) {
+	timeout := time.AfterFunc(r.options.ProbeTimeout+2*n.site.getRoundTrip(), func() { n.SetFailure(errNodeDown) })
 	routes, roundTrip, err := n.probe.queryRoutes(r, n)
 	timeout.Stop()
 	if err == nil {
@@ -88,15 +92,24 @@ func (r *Router) probeNode(n *node) {
 	} else {
 		n.probe.closeConnection()
 	}
-	if err == nil || isRejection(err) { // A node that rejects the probe's user may serve others.
+	if err == nil || IsRejection(err) { // A node that rejects the probe's user may serve others.
 		n.recordReply(readClock())
 	}
-	n.isDown.Store(!isRejection(err) && (err != nil || !routes.CanServe))
+	switch n.probe.isRejected = IsRejection(err); {
+	case r.ctx.Err() != nil:
+	case n.probe.isRejected: // The node keeps its last known health.
+		r.identities.recordRejection(n, n.probe.identity)
+	case err == nil && !routes.CanServe:
+		n.SetFailure(errCannotServe)
+	default:
+		n.SetFailure(err)
+	}
 }
 
-func (p *nodeProbe) queryRoutes(r *Router, n *node) (routes slotmap.Routes, roundTrip time.Duration, err error) {
+func (p *nodeProbe) queryRoutes(r *Router, n *Node) (routes slotmap.Routes, roundTrip time.Duration, err error) {
 	if p.connection == nil {
-		if p.connection, err = r.dialNode(r.ctx, poolKey{r.options.GetProbeIdentity(), n}); err != nil {
+		p.identity = r.getProbeIdentity(n)
+		if p.connection, err = r.dialNode(r.ctx, poolKey{p.identity, n}); err != nil {
 			return routes, 0, err
 		}
 		p.stopClosing = context.AfterFunc(r.ctx, p.connection.closeSocket)

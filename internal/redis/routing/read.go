@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"container/heap"
 	"context"
 	"errors"
@@ -30,6 +31,10 @@ type Read struct {
 	Deadline time.Time
 	// HandleResult gets the concatenated replies, none of which is a transient refusal, or an error that wraps ErrRefused.
 	HandleResult func(replies []byte, err error)
+	// Relay, if not nil, replaces HandleResult.
+	Relay Relay
+	// Group, if not zero, identifies reads whose results are used in the order of their starts. They share a link.
+	Group uint64
 
 	readState
 }
@@ -38,16 +43,20 @@ type readState struct {
 	// sequence distinguishes the attempts of an earlier use of the Read.
 	sequence  uint64
 	isActive  bool
-	hash      uint64 // Of Commands.
+	hash      uint64 // Group, or the hash of Commands.
 	heapIndex int
 	// retryAt delays the next attempt while none is pending.
 	startedAt, lastSentAt, retryAt, checkAt instant
-	triedNodes                              []*node
+	triedNodes                              []*Node
 	pendingCount                            int   // Of attempts.
-	failedNode                              *node // The last whose attempt has failed, until it gets another.
+	failedNode                              *Node // The last whose attempt has failed, until it gets another.
 	lastFailure                             error
-	replies                                 []byte
-	err                                     error
+	replies                                 [][]byte
+	// transferDeadline, if later than Deadline, replaces it.
+	transferDeadline instant
+	// partialLinks may hold the first replies of an attempt.
+	partialLinks []*readLink
+	err          error
 }
 
 // readAttempt is a Read at one node.
@@ -66,14 +75,19 @@ func (a *readAttempt) isNeeded() bool { return a.read.isActive && a.read.sequenc
 
 // advanceRead sends the attempt that is due, if any, and schedules the next check.
 func (r *Reader) advanceRead(read *Read, now instant) {
-	deadline := read.Deadline.Sub(clockOrigin)
+	deadline := max(read.Deadline.Sub(clockOrigin), read.transferDeadline)
 	if now >= deadline {
 		r.failRead(read, context.DeadlineExceeded)
 		return
 	}
 	switch {
+	case read.pendingCount > 0 && now >= read.Deadline.Sub(clockOrigin): // Only a transfer keeps it waiting.
+		read.checkAt = deadline
 	case read.pendingCount > 0:
 		read.checkAt = now + r.hedgeRead(read, now)
+	case read.Relay != nil && read.lastFailure != nil && (now < read.retryAt || r.router.selectNode(read.Slot, read.triedNodes) == nil):
+		r.failRead(read, read.lastFailure)
+		return
 	case now < read.retryAt:
 		read.checkAt = read.retryAt
 	default:
@@ -84,7 +98,7 @@ func (r *Reader) advanceRead(read *Read, now instant) {
 			break
 		}
 		r.sendAttempt(read, target, now, 0)
-		read.checkAt = now + read.getHedgeDelay(target)
+		read.checkAt = now + r.getHedgeDelay(read, target)
 	}
 	read.checkAt = min(read.checkAt, deadline)
 	heap.Fix(&r.reads, read.heapIndex)
@@ -94,11 +108,11 @@ func (read *Read) postponeRetry(now instant) {
 	read.retryAt = now + min(max(now-read.startedAt, minReadRetryDelay), maxReadRetryDelay)
 }
 
-func (read *Read) getHedgeDelay(target *node) time.Duration {
+func (r *Reader) getHedgeDelay(read *Read, target *Node) time.Duration {
 	holders := target.site.getHolders(read.Slot)
-	delay := max(getHedgeDelay(holders), 2*target.site.getRoundTrip())
+	delay := max(cmp.Or(r.router.options.HedgeDelay, getHedgeDelay(holders)), 2*target.site.getRoundTrip())
 	if read.IsSlow || len(holders) == 1 {
-		return delay + fallbackDelay
+		return delay + r.router.options.FallbackDelay
 	}
 	return delay
 }
@@ -106,29 +120,29 @@ func (read *Read) getHedgeDelay(target *node) time.Duration {
 // hedgeRead takes a read whose last attempt is late. It returns the delay of the next check.
 func (r *Reader) hedgeRead(read *Read, now instant) time.Duration {
 	last := read.triedNodes[len(read.triedNodes)-1]
-	age, delay := now-read.lastSentAt, read.getHedgeDelay(last)
+	age, delay := now-read.lastSentAt, r.getHedgeDelay(read, last)
 	// A node that answers other reads is not stalled. This read waits for a write of its key, or for the disk.
 	isSilent := now-instant(last.lastReplyAt.Load()) > delay/2
 	if isSilent {
 		last.lateSince.CompareAndSwap(0, int64(now))
 	}
 	target := r.router.selectNode(read.Slot, read.triedNodes)
-	if (target == nil || target.isDown.Load()) && age >= fallbackDelay {
+	if (target == nil || target.isDown.Load()) && age >= r.router.options.FallbackDelay {
 		target = read.failedNode
 	}
 	if target != nil && !target.isDown.Load() {
-		isDue := slices.Contains(last.site.getHolders(read.Slot), target) || age >= fallbackDelay+2*last.site.getRoundTrip()
+		isDue := slices.Contains(last.site.getHolders(read.Slot), target) || age >= r.router.options.FallbackDelay+2*last.site.getRoundTrip()
 		if last.isDown.Load() || isDue && r.budget.admitHedge(getUrgency(age, delay, isSilent)) {
 			r.statistics.HedgeCount++
-			delay = read.getHedgeDelay(target)
+			delay = r.getHedgeDelay(read, target)
 			r.sendAttempt(read, target, now, now+delay)
 			return delay
 		}
 	}
-	return min(max(age, delay), fallbackDelay/2)
+	return min(max(age, delay), r.router.options.FallbackDelay/2)
 }
 
-func (r *Reader) sendAttempt(read *Read, target *node, now, refundUntil instant) {
+func (r *Reader) sendAttempt(read *Read, target *Node, now, refundUntil instant) {
 	read.triedNodes, read.lastSentAt = append(read.triedNodes, target), now
 	if read.pendingCount++; target == read.failedNode {
 		read.failedNode = nil
@@ -139,7 +153,7 @@ func (r *Reader) sendAttempt(read *Read, target *node, now, refundUntil instant)
 }
 
 // finishAttempt takes the replies of an attempt. refusal is the first of them that another node may not repeat, or nil.
-func (r *Reader) finishAttempt(a readAttempt, source *node, replies, refusal []byte, now instant) {
+func (r *Reader) finishAttempt(a readAttempt, source *Node, replies [][]byte, refusal []byte, now instant) {
 	if refusal != nil {
 		source.lateSince.CompareAndSwap(0, int64(now))
 		if a.isNeeded() && protocol.ClassifyReply(refusal) == protocol.Overloaded && !r.budget.admitHedge(1) {
@@ -163,11 +177,11 @@ func (r *Reader) finishAttempt(a readAttempt, source *node, replies, refusal []b
 	r.finishRead(a.read, replies, nil)
 }
 
-func (r *Reader) failAttempt(a readAttempt, source *node, cause error, now instant) {
+func (r *Reader) failAttempt(a readAttempt, source *Node, cause error, now instant) {
 	cause = source.describeFailure(cause)
 	switch read := a.read; {
 	case !a.isNeeded():
-	case isRejection(cause):
+	case IsRejection(cause):
 		read.lastFailure = nil
 		r.failRead(read, cause)
 	default:
@@ -181,10 +195,30 @@ func (r *Reader) failRead(read *Read, cause error) {
 	r.finishRead(read, nil, describeOutcome(ErrRefused, cause, read.lastFailure))
 }
 
-func (r *Reader) finishRead(read *Read, replies []byte, err error) {
+func (r *Reader) finishRead(read *Read, replies [][]byte, err error) {
 	heap.Remove(&r.reads, read.heapIndex)
-	read.isActive, read.replies, read.err = false, replies, err
+	for _, l := range read.partialLinks {
+		if len(l.attempts) > 0 && l.attempts[0].read == read {
+			l.discardReplies()
+		}
+	}
+	read.isActive, read.replies, read.err = false, append(read.replies, replies...), err
 	r.finishedReads = append(r.finishedReads, read)
+}
+
+func (read *Read) deliverResult() {
+	if read.Relay != nil {
+		read.Relay.HandleReplies(read.replies, read.err)
+		return
+	}
+	var replies []byte
+	if len(read.replies) == 1 {
+		replies = read.replies[0]
+	} else {
+		replies = slices.Concat(read.replies...)
+	}
+	clear(read.replies)
+	read.HandleResult(replies, read.err)
 }
 
 // describeOutcome returns the error of a request that cause has ended. lastFailure may be nil.

@@ -25,8 +25,10 @@ type readLink struct {
 	// progressAt is the time of the last reply, or of the last attempt that found the link idle.
 	progressAt instant
 	// These describe the replies to attempts[0] so far.
-	replyCount       int
-	replies, refusal []byte
+	replyCount   int
+	replies      [][]byte
+	refusal      []byte
+	reservedSize int // By the Relay.
 
 	outputMutex           sync.Mutex
 	output, flushedOutput []byte
@@ -80,6 +82,9 @@ func (l *readLink) receiveReplies() error {
 			if err := l.connection.reader.ReadReply(&clockReply); err != nil {
 				return err
 			}
+			if clockReply.HasErrorCode("NOAUTH") { // The user or password has been removed.
+				return rejectionError{protocol.Error(clockReply.Data)}
+			}
 			if !l.pool.node.clock.RecordReply(&clockReply, readClock()) { // Without the bound, the replies could be stale.
 				refusal = slices.Concat([]byte("-"), clockReply.Data)
 			}
@@ -104,23 +109,65 @@ func (l *readLink) addReply(reply, refusal []byte) (isAttemptEnd bool, _ error) 
 	if len(l.attempts) == 0 {
 		return false, errUnexpectedReply
 	}
-	if l.replies != nil {
-		reply = append(l.replies, reply...)
-	}
-	if l.refusal != nil {
-		refusal = l.refusal
-	}
 	a := l.attempts[0]
+	if len(reply) > minTransferSize {
+		l.extendDeadlines(now)
+	}
+	if l.refusal == nil && refusal != nil {
+		l.refusal = refusal
+		l.discardReplies()
+	}
+	if l.refusal == nil && a.isNeeded() {
+		l.retainReply(a.read, reply)
+	}
 	if l.progressAt, l.replyCount = now, l.replyCount+1; l.replyCount < a.commandCount {
-		l.replies, l.refusal = reply, refusal
 		return false, nil
 	}
 	l.pool.answeredCount.Add(1)
-	l.replyCount, l.replies, l.refusal = 0, nil, nil
+	replies, refusal := l.takeReplies(), l.refusal
+	defer clear(replies)
+	l.replyCount, l.refusal = 0, nil
 	l.attempts, l.unansweredSize = slices.Delete(l.attempts, 0, 1), l.unansweredSize-a.size
 	if len(l.attempts) == 0 {
 		l.pool.releaseLink(l, now)
 	}
-	r.finishAttempt(a, l.pool.node, reply, refusal, now)
+	r.finishAttempt(a, l.pool.node, replies, refusal, now)
 	return true, nil
+}
+
+func (l *readLink) retainReply(read *Read, reply []byte) {
+	if read.Relay != nil {
+		if !read.Relay.ReserveReply(l.replyCount, len(reply)) {
+			replies := l.takeReplies()
+			l.pool.reader.finishRead(read, replies, nil)
+			clear(replies)
+			return
+		}
+		l.reservedSize += len(reply)
+	}
+	if l.replies = append(l.replies, reply); l.replyCount == 0 && read.CommandCount > 1 {
+		read.partialLinks = append(read.partialLinks, l)
+	}
+}
+
+// takeReplies returns the replies to attempts[0], with their reservations. The slice is valid until the next reply.
+func (l *readLink) takeReplies() (replies [][]byte) {
+	replies, l.replies, l.reservedSize = l.replies, l.replies[:0], 0
+	return replies
+}
+
+func (l *readLink) discardReplies() {
+	if l.reservedSize > 0 {
+		l.attempts[0].read.Relay.ReleaseReplies(l.reservedSize)
+	}
+	clear(l.takeReplies())
+}
+
+// extendDeadlines follows a large reply. A repetition of the reads behind it would only add to the transfer.
+func (l *readLink) extendDeadlines(now instant) {
+	for _, a := range l.attempts {
+		if a.isNeeded() && a.read.Relay != nil {
+			a.read.transferDeadline = now + a.read.Relay.GetTransferTimeout()
+		}
+	}
 }

@@ -28,8 +28,8 @@ const (
 )
 
 // readPool has the links of one identity to one node. A connection's replies come in order, so an attempt gets a link of
-// its own: a read that waits for a write of its key then delays no other. Only equal reads share a link, since they wait
-// for the same writes. A busy key therefore cannot use up the links.
+// its own: a read that waits for a write of its key then delays no other. Equal reads share a link, since they wait
+// for the same writes, so a busy key cannot use up the links. So do the reads of a Group.
 type readPool struct {
 	poolKey
 	reader    *Reader
@@ -125,7 +125,7 @@ func (p *readPool) delayDial() {
 func (p *readPool) runLink() {
 	r := p.reader
 	p.delayDial()
-	c, err := r.router.dialNode(r.ctx, p.poolKey)
+	c, err := r.router.dialForRequests(r.ctx, p.poolKey)
 	l := &readLink{pool: p, connection: c, progressAt: readClock()}
 	r.mutex.Lock()
 	defer r.releaseMutex()
@@ -142,14 +142,17 @@ func (p *readPool) runLink() {
 	stop()
 	r.mutex.Lock()
 	p.removeLink(l, err, readClock())
+	for IsRejection(err) && len(p.idleLinks) > 0 { // They have the same login.
+		p.removeLink(p.idleLinks[0], err, readClock())
+	}
 }
 
 func (p *readPool) handleDialFailure(cause error, now instant) {
 	if p.redialAt = now + redialDelay; len(p.links) > 0 {
 		return
 	}
-	if !isRejection(cause) {
-		p.node.isDown.Store(true)
+	if !IsRejection(cause) && !p.reader.isClosed {
+		p.node.SetFailure(cause)
 	}
 	attempts := p.waitingAttempts
 	p.waitingAttempts = nil
@@ -164,6 +167,7 @@ func (p *readPool) removeLink(l *readLink, cause error, now instant) {
 	delete(p.links, l)
 	p.unlistLink(l)
 	p.idleLinks = slices.DeleteFunc(p.idleLinks, func(other *readLink) bool { return other == l })
+	l.discardReplies()
 	attempts := l.attempts
 	l.attempts = nil
 	for _, a := range attempts {

@@ -71,19 +71,28 @@ func (r *Reader) OpenConnections(ctx context.Context, identity Identity) {
 }
 
 // StartRead makes one call of read.HandleResult, possibly before it returns.
-func (r *Reader) StartRead(read *Read) {
-	now, hash := readClock(), xxh3.Hash(read.Commands)
+func (r *Reader) StartRead(read *Read) { r.StartReads([]*Read{read}) }
+
+// StartReads is StartRead with one system call for the reads that share a link.
+func (r *Reader) StartReads(reads []*Read) {
+	now := readClock()
 	r.mutex.Lock()
 	defer r.releaseMutex()
-	read.readState = readState{sequence: read.sequence + 1, isActive: true, hash: hash, startedAt: now, triedNodes: read.triedNodes[:0]}
-	heap.Push(&r.reads, read)
-	if r.isClosed {
-		r.failRead(read, ErrClosed)
-		return
+	for _, read := range reads {
+		read.readState = readState{
+			sequence: read.sequence + 1, isActive: true, hash: read.Group, startedAt: now, triedNodes: read.triedNodes[:0], replies: read.replies[:0],
+		}
+		if read.Group == 0 {
+			read.hash = xxh3.Hash(read.Commands)
+		}
+		if heap.Push(&r.reads, read); r.isClosed {
+			r.failRead(read, ErrClosed)
+			continue
+		}
+		r.statistics.ReadCount++
+		r.budget.recordRead()
+		r.advanceRead(read, now)
 	}
-	r.statistics.ReadCount++
-	r.budget.recordRead()
-	r.advanceRead(read, now)
 }
 
 // CancelRead makes read fail with cause, unless it has finished.
@@ -145,7 +154,7 @@ func (r *Reader) releaseMutex() {
 		l.flushOutput(false)
 	}
 	for _, read := range reads {
-		read.HandleResult(read.replies, read.err)
+		read.deliverResult()
 	}
 }
 

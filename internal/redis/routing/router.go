@@ -5,9 +5,11 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
@@ -25,10 +27,21 @@ type Options struct {
 	Site string
 	// SiteCount is the number of sites in use: the home site and the nearest others. The default is 3.
 	SiteCount int
+	// FallbackSites, if not nil, replaces SiteCount and the nearest other sites.
+	FallbackSites []string
 	// GetTLSConfig is called for each connection. It is nil for a cluster without TLS.
 	GetTLSConfig func() (*tls.Config, error)
 	// GetProbeIdentity is called for each connection on which the Router asks for health and routes.
+	// If it is nil, the Router uses the identities of the requests that nodes have accepted. That needs Cluster.
 	GetProbeIdentity func() Identity
+	// HedgeDelay, if not zero, replaces the delay that follows the measured latency.
+	HedgeDelay time.Duration
+	// FallbackDelay is how much later than a hedge a read goes to a node that is no holder in its site. The default is 100 ms.
+	FallbackDelay time.Duration
+	// ProbeTimeout, beyond two round trips, marks a node as down. The default is 250 ms.
+	ProbeTimeout time.Duration
+	// Logger, if not nil, gets each change of a node's health.
+	Logger *slog.Logger
 }
 
 // Router selects nodes. It is safe for concurrent use.
@@ -41,27 +54,56 @@ type Router struct {
 	rankedSites atomic.Pointer[[]*site]
 	hasRoutes   chan struct{}
 	// hasSurvey is closed once every site was asked. surveyErr then has the most specific failure.
-	hasSurvey chan struct{}
-	surveyErr error
-	cluster   atomic.Pointer[topology.Cluster]
+	hasSurvey  chan struct{}
+	surveyErr  error
+	cluster    atomic.Pointer[topology.Cluster]
+	identities identityList
+	// usesUnmeasuredSites ranks the sites that have never answered last, instead of omitting them.
+	usesUnmeasuredSites bool
 
 	mutex       sync.Mutex
 	sitesByName map[string]*site
 }
 
-// Connect returns a Router once a node has answered. ctx limits only the call.
-func Connect(ctx context.Context, options Options) (*Router, error) {
+func newRouter(options Options, usesUnmeasuredSites bool) (*Router, error) {
 	if options.Cluster != nil && options.Site != "" && options.Cluster.FindSite(options.Site) == nil {
 		return nil, fmt.Errorf("site %q is not in the configuration, expected a name such as %q", options.Site, options.Cluster.Sites[0].Name)
 	}
 	options.SiteCount = cmp.Or(options.SiteCount, defaultSiteCount)
-	r := &Router{options: options, hasRoutes: make(chan struct{}), hasSurvey: make(chan struct{}), sitesByName: make(map[string]*site)}
+	if options.FallbackSites != nil {
+		options.SiteCount = 1 + len(options.FallbackSites)
+	}
+	options.FallbackDelay, options.ProbeTimeout = cmp.Or(options.FallbackDelay, defaultFallbackDelay), cmp.Or(options.ProbeTimeout, defaultProbeTimeout)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	r := &Router{options: options, usesUnmeasuredSites: usesUnmeasuredSites, hasRoutes: make(chan struct{}), hasSurvey: make(chan struct{}), sitesByName: make(map[string]*site)}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	if options.Cluster != nil {
 		r.addSites(options.Cluster)
 	}
 	r.goroutines.Go(r.repeatSurveys)
-	var err error
+	return r, nil
+}
+
+// StartRouter returns a Router at once, even if no node is running. It needs options.Cluster and options.Site.
+func StartRouter(options Options) (*Router, error) {
+	for _, name := range append([]string{options.Site}, options.FallbackSites...) {
+		if len(options.Cluster.HolderIntervals[name]) == 0 {
+			return nil, fmt.Errorf("site %q is not in the cluster, expected a name such as %q", name, options.Cluster.Sites[0].Name)
+		}
+	}
+	r, err := newRouter(options, true)
+	if err == nil {
+		r.goroutines.Go(r.monitorNodes)
+	}
+	return r, err
+}
+
+// Connect returns a Router once a node has answered. ctx limits only the call.
+func Connect(ctx context.Context, options Options) (*Router, error) {
+	r, err := newRouter(options, false)
+	if err != nil {
+		return nil, err
+	}
 	select {
 	case <-r.hasRoutes:
 	case <-r.hasSurvey:
@@ -104,16 +146,20 @@ func (r *Router) getSites() []*site { return *r.rankedSites.Load() }
 
 // selectNode returns the best node for slot that is not in tried, or nil. The order is: the holders of each site, one
 // node of the home site that forwards, and last the holders that are down.
-func (r *Router) selectNode(slot topology.Slot, tried []*node) *node {
+func (r *Router) selectNode(slot topology.Slot, tried []*Node) *Node {
+	return r.selectNodeWith(selectResponsiveNode, slot, tried)
+}
+
+func (r *Router) selectNodeWith(selectAmong func(nodes, tried []*Node) *Node, slot topology.Slot, tried []*Node) *Node {
 	sites := r.getSites()
 	for _, s := range sites {
-		if selected := selectResponsiveNode(s.getHolders(slot), tried); selected != nil {
+		if selected := selectAmong(s.getHolders(slot), tried); selected != nil {
 			return selected
 		}
 	}
-	if !slices.ContainsFunc(tried, func(n *node) bool { return !slices.Contains(n.site.getHolders(slot), n) }) {
+	if !slices.ContainsFunc(tried, func(n *Node) bool { return !slices.Contains(n.site.getHolders(slot), n) }) {
 		nodes := sites[0].table.Load().nodes
-		if selected := cmp.Or(selectResponsiveNode(nodes[int(slot)%len(nodes):], tried), selectResponsiveNode(nodes, tried)); selected != nil {
+		if selected := cmp.Or(selectAmong(nodes[int(slot)%len(nodes):], tried), selectAmong(nodes, tried)); selected != nil {
 			return selected
 		}
 	}
@@ -128,7 +174,7 @@ func (r *Router) selectNode(slot topology.Slot, tried []*node) *node {
 }
 
 // selectResponsiveNode returns the first usable one of nodes that is not late, or else the one that became late last.
-func selectResponsiveNode(nodes, tried []*node) (selected *node) {
+func selectResponsiveNode(nodes, tried []*Node) (selected *Node) {
 	for _, n := range nodes {
 		switch lateSince := n.lateSince.Load(); {
 		case n.isDown.Load() || slices.Contains(tried, n):
@@ -139,4 +185,12 @@ func selectResponsiveNode(nodes, tried []*node) (selected *node) {
 		}
 	}
 	return selected
+}
+
+// selectAvailableNode returns the first of nodes that is neither down nor in tried.
+func selectAvailableNode(nodes, tried []*Node) *Node {
+	if index := slices.IndexFunc(nodes, func(n *Node) bool { return !n.isDown.Load() && !slices.Contains(tried, n) }); index >= 0 {
+		return nodes[index]
+	}
+	return nil
 }

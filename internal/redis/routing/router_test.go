@@ -75,7 +75,7 @@ func TestNodeOrder(t *testing.T) {
 	recordRoundTrip("a", 1)
 	recordRoundTrip("b", 20)
 	requireOrder := func(names ...string) {
-		var tried []*node
+		var tried []*Node
 		for _, name := range names {
 			tried = append(tried, router.selectNode(0, tried))
 			require.Equal(t, cluster.Nodes[name].GetAddress(), tried[len(tried)-1].address, name)

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"sort"
 	"sync"
@@ -12,8 +13,8 @@ import (
 	"github.com/leasekv/leasekv/internal/redis/slotmap"
 )
 
-// node is the client port of a node.
-type node struct {
+// Node is the client port of a node.
+type Node struct {
 	address string
 	site    *site
 	clock   NodeClock
@@ -26,19 +27,28 @@ type node struct {
 	lastReplyAt, lateSince atomic.Int64
 }
 
-func (n *node) recordReply(now instant) {
+func (n *Node) recordReply(now instant) {
 	n.lastReplyAt.Store(int64(now))
 	n.lateSince.Store(0)
 }
 
-func (n *node) describeFailure(cause error) error { return fmt.Errorf("node %s: %w", n.address, cause) }
+// SetFailure records that the node is down for cause, or that it is up if cause is nil.
+func (n *Node) SetFailure(cause error) {
+	if wasDown := n.isDown.Swap(cause != nil); cause != nil && !wasDown {
+		n.site.logger.Warn("node is unavailable", "site", n.site.name, "address", n.address, "error", cause)
+	} else if cause == nil && wasDown {
+		n.site.logger.Info("node is available", "site", n.site.name, "address", n.address)
+	}
+}
+
+func (n *Node) describeFailure(cause error) error { return fmt.Errorf("node %s: %w", n.address, cause) }
 
 // routeTable is the slot map of a site. It is immutable.
 type routeTable struct {
-	nodes      []*node
+	nodes      []*Node
 	firstSlots []topology.Slot
 	// holders has the nodes of the interval that starts at each of firstSlots, starting with the one that serves it.
-	holders [][]*node
+	holders [][]*Node
 }
 
 func (t *routeTable) findInterval(slot topology.Slot) int {
@@ -46,19 +56,20 @@ func (t *routeTable) findInterval(slot topology.Slot) int {
 }
 
 type site struct {
-	name  string
-	table atomic.Pointer[routeTable]
+	name   string
+	logger *slog.Logger
+	table  atomic.Pointer[routeTable]
 	// roundTrip is the shortest of any probe, or zero.
 	roundTrip atomic.Int64
 
 	mutex sync.Mutex
 	// nodesByAddress outlives a node's removal from the table, so that the bound of its clock is never forgotten.
-	nodesByAddress map[string]*node
+	nodesByAddress map[string]*Node
 }
 
 func (s *site) getRoundTrip() time.Duration { return time.Duration(s.roundTrip.Load()) }
 
-func (s *site) getHolders(slot topology.Slot) []*node {
+func (s *site) getHolders(slot topology.Slot) []*Node {
 	table := s.table.Load()
 	return table.holders[table.findInterval(slot)]
 }
@@ -72,11 +83,11 @@ func (s *site) setRoutes(intervals []slotmap.RouteInterval) {
 	defer s.mutex.Unlock()
 	table := new(routeTable)
 	for _, interval := range intervals {
-		var holders []*node
+		var holders []*Node
 		for _, address := range interval.Addresses {
 			holder := s.nodesByAddress[address]
 			if holder == nil {
-				holder = &node{address: address, site: s}
+				holder = &Node{address: address, site: s}
 				s.nodesByAddress[address] = holder
 			}
 			if holders = append(holders, holder); !slices.Contains(table.nodes, holder) {

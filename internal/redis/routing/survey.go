@@ -55,12 +55,12 @@ func (r *Router) repeatSurveys() {
 func (r *Router) runSurvey() error {
 	s := &survey{router: r, isSiteQueried: make(map[*site]bool)}
 	for _, address := range r.options.Addresses {
-		s.queries.Go(func() { s.queryNode(&node{address: address}) })
+		s.queries.Go(func() { s.queryNode(&Node{address: address}) })
 	}
 	s.queryNewSites()
 	if s.queries.Wait(); s.hasAnswer {
 		return fmt.Errorf("site %q is not among the sites that the nodes have reported", r.options.Site)
-	} else if isRejection(s.failure) {
+	} else if IsRejection(s.failure) {
 		return s.failure
 	} else if r.options.GetTLSConfig == nil && (errors.Is(s.failure, io.EOF) || errors.Is(s.failure, syscall.ECONNRESET)) {
 		return fmt.Errorf("the cluster closes the connection, and may require TLS: %w", s.failure)
@@ -94,7 +94,7 @@ func (s *survey) querySite(target *site) {
 	}
 }
 
-func (s *survey) queryNode(n *node) (isAnswered bool) {
+func (s *survey) queryNode(n *Node) (isAnswered bool) {
 	var probe nodeProbe
 	defer probe.closeConnection()
 	routes, roundTrip, err := probe.queryRoutes(s.router, n)
@@ -105,7 +105,7 @@ func (s *survey) queryNode(n *node) (isAnswered bool) {
 	needsMembers := err == nil && !s.hasMemberQuery
 	if err == nil {
 		s.hasAnswer, s.hasMemberQuery = true, true
-	} else if !isRejection(s.failure) {
+	} else if !IsRejection(s.failure) {
 		s.failure = n.describeFailure(err)
 	}
 	s.mutex.Unlock()
@@ -152,7 +152,7 @@ func (r *Router) addSites(cluster *topology.Cluster) {
 func (r *Router) setSiteRoutes(name string, intervals []slotmap.RouteInterval) *site {
 	s := r.sitesByName[name]
 	if s == nil {
-		s = &site{name: name, nodesByAddress: make(map[string]*node)}
+		s = &site{name: name, logger: r.options.Logger, nodesByAddress: make(map[string]*Node)}
 	}
 	if s.setRoutes(intervals); s.table.Load() == nil {
 		return nil
@@ -175,16 +175,29 @@ func (r *Router) recordAnswer(routes slotmap.Routes, roundTrip time.Duration) (h
 	if s == nil {
 		return false
 	}
-	s.roundTrip.Store(int64(max(min(roundTrip, cmp.Or(s.getRoundTrip(), roundTrip)), 1)))
+	s.recordRoundTrip(roundTrip)
 	r.rankSites()
 	return true
 }
 
+// recordRejectedLogin ranks the sites while the Router has no user yet.
+func (r *Router) recordRejectedLogin(s *site, roundTrip time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	s.recordRoundTrip(roundTrip)
+	r.rankSites()
+}
+
+// recordRoundTrip requires the mutex of the Router.
+func (s *site) recordRoundTrip(roundTrip time.Duration) {
+	s.roundTrip.Store(int64(max(min(roundTrip, cmp.Or(s.getRoundTrip(), roundTrip)), 1)))
+}
+
 // rankSites requires the mutex.
 func (r *Router) rankSites() {
-	sites := slices.DeleteFunc(slices.Collect(maps.Values(r.sitesByName)), func(s *site) bool { return s.getRoundTrip() == 0 })
+	sites := slices.DeleteFunc(slices.Collect(maps.Values(r.sitesByName)), func(s *site) bool { return s.getRoundTrip() == 0 && !r.usesUnmeasuredSites })
 	slices.SortFunc(sites, func(left, right *site) int {
-		return cmp.Or(cmp.Compare(left.getRoundTrip(), right.getRoundTrip()), cmp.Compare(left.name, right.name))
+		return cmp.Or(cmp.Compare(cmp.Or(left.getRoundTrip(), dialTimeout), cmp.Or(right.getRoundTrip(), dialTimeout)), cmp.Compare(left.name, right.name))
 	})
 	if len(sites) == 0 {
 		return
@@ -199,7 +212,13 @@ func (r *Router) rankSites() {
 	if home == nil {
 		return
 	}
-	sites = slices.Insert(slices.DeleteFunc(sites, func(s *site) bool { return s == home }), 0, home)
+	if r.options.FallbackSites != nil {
+		sites = nil
+		for _, name := range r.options.FallbackSites {
+			sites = append(sites, r.sitesByName[name])
+		}
+	}
+	sites = slices.Insert(slices.DeleteFunc(sites, func(s *site) bool { return s == home || s == nil }), 0, home)
 	sites = sites[:min(len(sites), r.options.SiteCount)]
 	if r.rankedSites.Store(&sites); previous == nil {
 		close(r.hasRoutes)

@@ -62,7 +62,7 @@ type Write struct {
 	// The mutex of the Writer guards the other fields.
 	attempt    *writeAttempt // The one that is queued or awaits its reply, or nil.
 	timer      *time.Timer
-	triedNodes []*node
+	triedNodes []*Node
 	startedAt  instant
 	// abandonedUntil is the latest deadline of an attempt that was sent, is not awaited, and could still take effect.
 	retryAt, abandonedUntil instant
@@ -149,7 +149,7 @@ func (write *Write) abandonAttempt(cause error) {
 	if a.sentAt != 0 {
 		write.mayHaveRun, write.abandonedUntil = true, max(write.abandonedUntil, a.deadline)
 	}
-	if a.sentAt != 0 && a.ResendRule == ResendNever || write.Reservation != nil || isRejection(cause) {
+	if a.sentAt != 0 && a.ResendRule == ResendNever || write.Reservation != nil || IsRejection(cause) {
 		write.stopAttempts(cause)
 	}
 }
@@ -169,7 +169,7 @@ func (write *Write) postponeRetry(now instant) {
 }
 
 // handleReply releases the mutex while the Operation runs.
-func (w *Writer) handleReply(a *writeAttempt, source *node, reply []byte) {
+func (w *Writer) handleReply(a *writeAttempt, source *Node, reply []byte) {
 	write, outcome := a.write, protocol.ClassifyReply(reply)
 	write.attempt = nil
 	if a.ResendRule == ResendOnce && write.mayHaveRun && !outcome.IsTransient() {

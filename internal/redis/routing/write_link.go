@@ -26,8 +26,7 @@ type writeLink struct {
 
 	// The mutex of the Writer guards the other fields. An attempt moves from queue to sorted, and from there to inFlight.
 	queue, sorted, inFlight []*writeAttempt
-	// clock converts deadlines. It is not the node's NodeClock, which stays ahead of a clock that has stopped.
-	clock clockSample
+	clock                   DeadlineClock
 	// nodeDeadline is the argument of the last CLIENT DEADLINE.
 	nodeDeadline int64
 	// progressAt is the time of the last reply, or of the last attempt that found inFlight empty.
@@ -48,8 +47,8 @@ func (l *writeLink) wakeSender() {
 func (l *writeLink) runConnection() error {
 	c, err := l.writer.router.dialNode(l.ctx, l.poolKey)
 	if err != nil {
-		if !isRejection(err) && l.ctx.Err() == nil {
-			l.node.isDown.Store(true)
+		if !IsRejection(err) && l.ctx.Err() == nil {
+			l.node.SetFailure(err)
 		}
 		return err
 	}
@@ -74,12 +73,7 @@ func (l *writeLink) recordClock(reply *protocol.Reply, sentAt instant) error {
 	if len(reply.Elements) < 2 || reply.Elements[1].Integer != 1 {
 		return errDeadlineNotEnforced
 	}
-	// A reply waits behind those of earlier writes, so its bound is usually lower. If it contradicts the earlier bound, the
-	// node's clock has stopped for a while, and the earlier bound would give deadlines that are too late.
-	sample := clockSample{time.Duration(reply.Elements[0].Integer) * time.Millisecond, readClock()}
-	if sentAt == 0 || sample.elapsed > l.clock.getBound(sample.receivedAt) || sample.elapsed+time.Millisecond < l.clock.getBound(sentAt) {
-		l.clock = sample
-	}
+	l.clock.RecordReply(reply, clockOrigin.Add(sentAt), time.Now())
 	return nil
 }
 
@@ -132,9 +126,9 @@ func (l *writeLink) encodeAttempts(buffer []byte) []byte {
 			continue
 		}
 		a.sentAt, a.deadline = now, min(now+options.AttemptLifetime, a.write.getDeadline())
-		if nodeDeadline := max(l.clock.getBound(a.deadline).Milliseconds(), 1); nodeDeadline != l.nodeDeadline {
+		if nodeDeadline := l.clock.convertDeadline(a.deadline); nodeDeadline != l.nodeDeadline {
 			a.followsDeadline, l.nodeDeadline = true, nodeDeadline
-			buffer = appendNumber(append(buffer, "*3\r\n$6\r\nCLIENT\r\n$8\r\nDEADLINE\r\n"...), nodeDeadline)
+			buffer = appendNodeDeadline(buffer, nodeDeadline)
 		}
 		buffer, a.Encoding = a.write.Operation.AppendAttempt(buffer, a.write.mayHaveRun)
 		if l.inFlight = append(l.inFlight, a); len(l.inFlight) == 1 {

@@ -18,10 +18,9 @@ const (
 	// The bulk writes of slotsPerGroup slots, a range of the default size, share a link, and so the messages between nodes.
 	slotsPerGroup = 32
 	// A link with backlogLength unsent attempts has a backlog.
-	backlogLength     = 64
-	linkCheckInterval = 100 * time.Millisecond
-	// writeLinkIdleTimeout limits the drift margin of a link's deadlines to 60 ms.
-	writeLinkIdleTimeout = 30 * time.Second
+	backlogLength        = 64
+	linkCheckInterval    = 100 * time.Millisecond
+	writeLinkIdleTimeout = maxDeadlineSampleAge
 )
 
 var errNodeDown = errors.New("the node fails its health check")
@@ -90,7 +89,7 @@ func (w *Writer) selectLinkOfAnySite(write *Write) (selected *writeLink) {
 }
 
 // getLink returns the least busy link to target. It opens another if none is idle.
-func (w *Writer) getLink(write *Write, target *node) (selected *writeLink) {
+func (w *Writer) getLink(write *Write, target *Node) (selected *writeLink) {
 	key := poolKey{write.Identity, target}
 	shared := make([]*writeLink, 0, maxWriteLinkCount)
 	for _, l := range w.links[key] {

@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"testing"
+	"time"
 
+	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/client"
@@ -47,4 +49,31 @@ func TestGoClientReadsNoStaleValueAfterMachinePause(t *testing.T) {
 	require.Equal(t, "old", readFreeze())
 	writeDuringPause(t, cluster)
 	require.Equal(t, "new", readFreeze())
+}
+
+func TestProxyReadsNoStaleValueAfterMachinePause(t *testing.T) {
+	cluster, ctx := startPausableCluster(t), t.Context()
+	application := redis.NewClient(&redis.Options{Addr: startProxy(t, cluster.GetConfigPath(), "--site=d"), MaxRetries: -1, ReadTimeout: time.Minute})
+	defer application.Close()
+	// A read behind WATCH stays on the connection of that WATCH, so it is refused instead of hedged.
+	readAfterWatch := func() (value *redis.StringCmd) {
+		_, _ = application.Pipelined(ctx, func(pipeline redis.Pipeliner) error {
+			pipeline.Do(ctx, "WATCH", "freeze")
+			value = pipeline.Get(ctx, "freeze")
+			return pipeline.Do(ctx, "UNWATCH").Err()
+		})
+		return value
+	}
+	requireValue(t, application, "freeze", "old")
+	require.Equal(t, "old", readAfterWatch().Val())
+	writeDuringPause(t, cluster)
+	orderedValue := make(chan string, 1)
+	go func() { orderedValue <- readAfterWatch().Val() }()
+	var value string
+	waitUntil(t, func() (err error) {
+		value, err = application.Get(ctx, "freeze").Result()
+		return err
+	})
+	require.Equal(t, "new", value)
+	require.NotEqual(t, "old", <-orderedValue)
 }

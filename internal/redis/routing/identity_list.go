@@ -1,4 +1,4 @@
-package proxy
+package routing
 
 import (
 	"slices"
@@ -8,8 +8,8 @@ import (
 
 const maxIdentityCount = 16
 
-// identityList has the credentials that nodes have accepted, latest first. Health checks use them, because the proxy has
-// no user of its own. Its methods are safe for concurrent use.
+// identityList has the credentials that nodes have accepted, latest first. The probes of a Router without a
+// user of its own use them. Its methods are safe for concurrent use.
 type identityList struct {
 	// hasRejection makes the next answered command add its identity again, which a node may know by now.
 	hasRejection atomic.Bool
@@ -19,13 +19,13 @@ type identityList struct {
 }
 
 type acceptedIdentity struct {
-	identity
+	identity Identity
 	// rejectingNodes are not asked again, since each failed login is an audit record.
-	rejectingNodes []*node
+	rejectingNodes []*Node
 }
 
-func (l *identityList) addIdentity(accepted identity) {
-	accepted.protocol, accepted.priority = 2, ""
+func (l *identityList) addIdentity(accepted Identity) {
+	accepted = Identity{UserName: accepted.UserName, Password: accepted.Password}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.hasRejection.Store(false)
@@ -34,7 +34,7 @@ func (l *identityList) addIdentity(accepted identity) {
 }
 
 // selectIdentity returns the latest that n has not rejected, or else one without credentials.
-func (l *identityList) selectIdentity(n *node) identity {
+func (l *identityList) selectIdentity(n *Node) Identity {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, entry := range l.entries {
@@ -42,10 +42,10 @@ func (l *identityList) selectIdentity(n *node) identity {
 			return entry.identity
 		}
 	}
-	return identity{protocol: 2}
+	return Identity{}
 }
 
-func (l *identityList) recordRejection(n *node, rejected identity) {
+func (l *identityList) recordRejection(n *Node, rejected Identity) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.hasRejection.Store(true)
@@ -54,4 +54,18 @@ func (l *identityList) recordRejection(n *node, rejected identity) {
 			entry.rejectingNodes = append(entry.rejectingNodes, n)
 		}
 	}
+}
+
+// RecordAcceptance follows a node's answer to a command of identity.
+func (r *Router) RecordAcceptance(identity Identity) {
+	if r.identities.hasRejection.Load() {
+		r.identities.addIdentity(identity)
+	}
+}
+
+func (r *Router) getProbeIdentity(n *Node) Identity {
+	if r.options.GetProbeIdentity != nil {
+		return r.options.GetProbeIdentity()
+	}
+	return r.identities.selectIdentity(n)
 }
