@@ -62,7 +62,7 @@ func TestWaitOfScanDoesNotCountTowardLaterCommands(t *testing.T) {
 	site.holdRequests()
 	site.dialServer(t, 0).sendCommands("SET a 1", "DBSIZE", "SET b 1")
 	first := site.takeRequests(t, 1)
-	waitingStack, stacks := regexp.MustCompile(`Cond\)\.Wait(.+\n)+.*queryKeyspace`), make([]byte, 1<<20)
+	waitingStack, stacks := regexp.MustCompile(`Cond\)\.Wait(.+\n)+.*queryKeyScanner`), make([]byte, 1<<20)
 	waitUntil(t, func() bool { return waitingStack.Match(stacks[:runtime.Stack(stacks, true)]) })
 	answeredAt := time.Now()
 	site.completeRequests(first...)
