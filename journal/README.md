@@ -93,6 +93,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 
 ## Testing and code structure
 
+- [Source layout](source-layout.md)
 - [Deterministic simulator](simulator.md)
 - [Fault testing with real processes](fault-testing.md)
 - [Disk faults and membership changes in the fault suite](disk-faults.md)

@@ -50,7 +50,7 @@ func (w *Writer) queueAttempt(write *Write, now instant) {
 		return
 	}
 	if next := w.router.selectNode(write.Slot, write.triedNodes); next == nil || next.isDown.Load() && !l.node.isDown.Load() {
-		write.postponeRetry(now) // No other node is worth an immediate attempt.
+		write.postponeRetry(now) // An immediate attempt at another node would fail too.
 	}
 	l.queue = append(l.queue, write.attempt)
 	l.wakeSender()
