@@ -31,7 +31,16 @@ With real processes and an emulated clock that stops, the Go client read the old
 500 s for each second of the pause to decay. So a connection also gets a resume reported once its lag has not grown for 10 s, or for the longest lease if that is more. By then every lease and estimate is from after the pause.
 
 **What remains, with its proof.** A client without a sample from before the pause sends the same bytes whether or not the node was paused, so the two executions of the bug record stay equal. That includes stock clients.
-A forwarded read carries no bound either. That one could be fixed within a site, where the forwarding node has samples; between sites their error is a WAN round trip.
+
+**Forwarded reads** at first carried no bound, and were stale in all four `forwarded-read-*` scenarios of that kind.
+
+| Option | Result |
+|---|---|
+| The forwarding node keeps a bound of its peer's elapsed clock, as a client does | Not built. It samples a neighbor only while it forwards to it, and avoids one that it has seen go silent, so it has no sample in exactly the dangerous case. Between sites, the error is the one-way delay, far above the lease margin |
+| The read carries the sender's wall time | Chosen. It needs no state, and its error is that of the two clocks. A forward has about 13 more bytes |
+
+Each part has a mutation `r4-forwarded-read-*`: the bound itself, the sender's own lag (two guests of one host), and a lease that outlasts both intervals. The last matters only if both nodes have a wrong source or none.
+Their intervals are then a round trip wide, so far from the voters their forwarded reads take a round trip.
 
 **Costs.** Grants did not grow, so writes wait no longer for a failed holder, but a lease tolerates about 170 ms of extra delay instead of 200.
 A bound costs the node 1.3 to 1.4 µs of CPU, and a `GET` 0.8 µs (three runs of two million pipelined commands each, on a busy machine).

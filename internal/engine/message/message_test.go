@@ -74,7 +74,8 @@ func listSamples() []sample {
 		newSample(chunk, func(d *Decoder) *SnapshotChunk { decoded, _ := d.ReadSnapshotChunk(); return decoded }),
 		newSample(&Proposal{id, 2, 3, 4, true, 6, 5, time.Second, large, Deadline{millisecond, time.Second, 1 << 50}, Arrival{1 << 41, 7}}, func(d *Decoder) *Proposal { return new(d.ReadProposal()) }),
 		newSample(&Proposal{RequestID: id, Payload: large, Arrival: Arrival{1 << 41, 7}}, func(d *Decoder) *Proposal { return new(d.ReadProposal()) }),
-		newSample(Forward{id, FromRemoteSite, time.Second, 3, large, 1 << 50, Deadline{millisecond, time.Second, 1 << 50}}, (*Decoder).ReadForward),
+		newSample(Forward{id, FromRemoteSite, time.Second, 3, large, 1 << 50, Deadline{millisecond, time.Second, 1 << 50}, clock.Interval{Earliest: 8, Latest: 9}}, (*Decoder).ReadForward),
+		newSample(Forward{RequestID: id, Hop: FromSite, Payload: large, ReadTime: clock.Interval{Earliest: 1 << 60, Latest: 1<<60 + 5}}, (*Decoder).ReadForward),
 		newSample(ForwardRenewal{id, Deadline{millisecond, time.Second, 1 << 50}}, (*Decoder).ReadForwardRenewal),
 		newSample(ForwardReply{id, Uncertain, large}, (*Decoder).ReadForwardReply),
 	}

@@ -140,21 +140,34 @@ type Forward struct {
 	Payload           []byte
 	Priority          uint64 // As in Proposal.
 	Deadline          Deadline
+	// ReadTime contains a wall time at which a read had begun (rule R4). The zero value is unknown. Wire version 8 ignores it.
+	ReadTime clock.Interval
 }
 
 // AppendTo implements Record.
 func (m Forward) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
 	buffer, offset := beginRecord(buffer, ForwardKind, rangeID, uint64(m.Origin), m.Sequence, uint64(m.Hop), field.EncodeDuration(m.Timeout), m.OldestPredecessor)
-	var scratch [binary.MaxVarintLen64 + maxDeadlineSize]byte
-	return finishWithTrailer(buffer, offset, m.Payload, m.Deadline.appendTo(binary.AppendUvarint(scratch[:0], m.Priority)))
+	var scratch [3*binary.MaxVarintLen64 + maxDeadlineSize]byte
+	trailer := m.Deadline.appendTo(binary.AppendUvarint(scratch[:0], m.Priority))
+	if m.ReadTime != (clock.Interval{}) {
+		if m.Deadline.ReferenceAt == 0 {
+			trailer = append(trailer, 0)
+		}
+		trailer = wire.AppendUvarints(trailer, uint64(m.ReadTime.Earliest), uint64(m.ReadTime.GetWidth()))
+	}
+	return finishWithTrailer(buffer, offset, m.Payload, trailer)
 }
 
 // ReadForward decodes the current record.
 func (d *Decoder) ReadForward() Forward {
 	r := &d.body
-	decoded := Forward{d.ReadRequestID(), field.ReadEnum(r, FromRemoteSite+1), field.ReadDuration(r), r.ReadUvarint(), r.ReadBytes(), 0, Deadline{}}
+	decoded := Forward{d.ReadRequestID(), field.ReadEnum(r, FromRemoteSite+1), field.ReadDuration(r), r.ReadUvarint(), r.ReadBytes(), 0, Deadline{}, clock.Interval{}}
 	if r.HasMore() {
 		decoded.Priority, decoded.Deadline = r.ReadUvarint(), readDeadline(r)
+	}
+	if r.HasMore() {
+		decoded.ReadTime.Earliest = int64(r.ReadUvarint())
+		decoded.ReadTime.Latest = decoded.ReadTime.Earliest + int64(r.ReadUvarint())
 	}
 	return decoded
 }

@@ -88,7 +88,7 @@ func (op *operation) forward(target *peer) {
 	*outbox = message.Forward{
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, Hop: next,
 		Timeout: op.deadline.Sub(e.clock.now) - hopMargin, OldestPredecessor: op.getOldestPredecessor(), Payload: op.encodePayload(), Priority: uint64(op.getForwardPriority()),
-		Deadline: e.encodeDeadline(target, op.issueDeadline(op.getForwardLifetime(target))),
+		Deadline: e.encodeDeadline(target, op.issueDeadline(op.getForwardLifetime(target))), ReadTime: op.getForwardedReadTime(),
 	}.AppendTo(*outbox, r.id)
 }
 
@@ -207,6 +207,7 @@ func (r *replica) receiveForward(from *peer, forward message.Forward, request *c
 	if from.hasReceivedPredecessor(forward.Origin, forward.Sequence, forward.OldestPredecessor) {
 		op := e.newOperation(request, forward.Hop, min(forward.Timeout, clientTimeout), sendReply)
 		op.sender = from
+		op.setReadTime(forward.ReadTime)
 		if op.acceptDeadline = e.decodeDeadline(forward.Deadline); op.acceptDeadline != 0 {
 			if e.origin.receivedForwards == nil {
 				e.origin.receivedForwards = map[rangelog.RequestID]*operation{}

@@ -36,6 +36,10 @@ type operation struct {
 	// arrival is arrivedAt in wall time, or for a read the time at which it needed an entry.
 	arrival message.Arrival
 
+	// readTime is that of a forwarded read, or zero. By this node's clocks, it has certainly passed at readTimeEndsAt.
+	readTime       clock.Interval
+	readTimeEndsAt clock.Instant
+
 	// needsEntry is set for a write, and for a read of a key that may have expired.
 	needsEntry bool
 

@@ -17,7 +17,7 @@ func (r *replica) hasCurrentLease() bool {
 }
 
 func (op *operation) canUseLease() bool {
-	return !op.isClockBehind(op.replica.engine.clock.now) && op.replica.hasCurrentLease()
+	return !op.isClockBehind(op.replica.engine.clock.now) && op.replica.hasCurrentLease() && op.replica.lease.IsValid(op.readTimeEndsAt)
 }
 
 // startRead makes a read that has a lease wait for the entries that rule R4 names. It reports false, and does
