@@ -182,3 +182,10 @@ func TestCheckpointCoversSeveralFiles(t *testing.T) {
 	require.Equal(t, 1500, target.writeCount)
 	require.Len(t, target.records, 3000)
 }
+
+func TestEndOfFileMarkIsNoData(t *testing.T) {
+	for _, lastRow := range []string{"b,2\x1a", "b,\"2\"\x1a", "b,2\r\n\x1a"} {
+		requireValues(t, FileOptions{}, "key,value\r\na,1\r\n"+lastRow, sampleValues)
+	}
+	requireValues(t, FileOptions{}, "key,value\na,1\x1a\nb,\"2\x1a\"", map[string]string{"a": "1\x1a", "b": "2\x1a"})
+}

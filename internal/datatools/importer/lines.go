@@ -8,7 +8,11 @@ import (
 	"strings"
 )
 
-const byteOrderMark = "\ufeff"
+const (
+	byteOrderMark = "\ufeff"
+	// endOfFileMark is Ctrl-Z, which the Windows command copy appends to a text file.
+	endOfFileMark = "\x1a"
+)
 
 // textLine is a line of a CSV file. Its ending includes a following byte order mark, which starts a concatenated file.
 type textLine struct {
@@ -46,7 +50,11 @@ func (r *lineReader) splitLine(data []byte, isEnd bool) (size int, line []byte, 
 	if r.size+size > maxRecordTextSize {
 		return 0, nil, errRecordTooLong
 	}
-	r.contentSize = len(bytes.TrimRight(data[:size], "\r"))
+	content := data[:size]
+	if isEnd && size == len(data) {
+		content = bytes.TrimSuffix(content, []byte(endOfFileMark))
+	}
+	r.contentSize = len(bytes.TrimRight(content, "\r"))
 	rest := bytes.TrimPrefix(bytes.TrimPrefix(data[size:], []byte("\r")), []byte("\n"))
 	// After a read error, the last line may be incomplete.
 	if len(data) == 0 || len(rest) < len(byteOrderMark) && (!isEnd || r.scanner.Err() != nil) {
