@@ -16,7 +16,11 @@ const redactedText = "***"
 var (
 	// passwordPatterns capture the password of an argument, which may be a malformed URL. An unescaped password can
 	// contain any delimiter, so each captures as much as possible.
-	passwordPatterns = []*regexp.Regexp{regexp.MustCompile(`(?is)(password=)(.+)()`), regexp.MustCompile(`(?s)(:/*)(.+)(@)`)}
+	passwordPatterns = []*regexp.Regexp{
+		regexp.MustCompile(`(?is)(password=)(.+)()`),
+		regexp.MustCompile(`(?s)(:/*)(.+)(@)`),
+		regexp.MustCompile(`(://[^/:@\[]*:)(\d*[^@\d/?][^@]*)()$`), // The host is missing, and the text is no port.
+	}
 	// credentialURLPattern matches those arguments that cannot be meant as a name or a path.
 	credentialURLPattern = regexp.MustCompile(`(?is):/.*(@|password=)`)
 )

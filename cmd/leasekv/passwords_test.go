@@ -58,7 +58,7 @@ func TestFailedCommandDisclosesNoPassword(t *testing.T) {
 		"import :PW@127.0.0.1", "import redis://reader:PW%@127.0.0.1", "import redis://127.0.0.1:1/PW@127.0.0.1", "import redis://127.0.0.1:1?PW@127.0.0.1",
 		"import redis://reader:PW", "import 127.0.0.1?password=PW", "import app.password redis://:PW@127.0.0.1", "import app.password",
 		"import - --user app:PW", "import - --password=PW", "import - --pass PW", "import - -a PW", "import - -aPW", "redis://:PW@127.0.0.1",
-		"user add reader PW", "user rotate-password reader PW", "status --config app.password", "status --config other.toml", "status --config invalid.toml",
+		"redis://reader:PW", "status redis://:1PW", "user add reader PW", "user rotate-password reader PW", "status --config app.password", "status --config other.toml", "status --config invalid.toml",
 		"backup verify --from s3://key:PW@bucket", "backup verify --from key:PW@bucket", "backup verify --from s3://bucket",
 	} {
 		arguments := strings.Fields(strings.ReplaceAll(line, "PW", testPassword))
