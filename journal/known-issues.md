@@ -1,6 +1,6 @@
 # State of the known issues
 
-The [README](../README.md#known-issues) describes each issue. A state concerns what is still open, as its journal file records it.
+The [README](../docs/known-issues.md) describes each issue. A state concerns what is still open, as its journal file records it.
 
 | State | Meaning |
 |---|---|
