@@ -1,5 +1,5 @@
 // Package backup writes the change stream of a cluster to an object store, and restores the keys as of any time that it covers.
-// docs/backup.md describes the format.
+// docs/backup-format.md describes the format.
 package backup
 
 import (
