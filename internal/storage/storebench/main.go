@@ -1,4 +1,4 @@
-// Command storebench measures a store in steady state. docs/storage.md gives the commands and the results.
+// Command storebench measures a store in steady state. docs/benchmarks-components.md gives the commands and the results.
 package main
 
 import (
