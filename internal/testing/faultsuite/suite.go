@@ -1,5 +1,5 @@
 // Package faultsuite injects faults into a cluster of real processes under the purchase workload, and judges the
-// cluster only by what clients send and receive. docs/guarantees.md lists the checked guarantees.
+// cluster only by what clients send and receive. docs/fault-suite.md lists the checked guarantees.
 package faultsuite
 
 import (
