@@ -21,9 +21,10 @@ import (
 )
 
 const (
-	cardCount    = 20_000
-	valueSize    = 2048
-	zipfExponent = 0.99
+	cardCount     = 20_000
+	valueSize     = 2048
+	zipfExponent  = 0.99
+	proxyPoolSize = 512
 )
 
 type options struct {
@@ -32,6 +33,8 @@ type options struct {
 	Node      string        `required:"" help:"Node to pause, and whose site to use."`
 	Rate      float64       `default:"5000" help:"Requests per second."`
 	Duration  time.Duration `default:"10s"`
+	Warmup    time.Duration `help:"Time before --duration whose latencies do not count."`
+	Proxy     string        `placeholder:"ADDRESS" help:"Proxy to which go-redis connects, instead of the nodes."`
 }
 
 func main() {
@@ -81,9 +84,13 @@ func runMode(ctx context.Context, o *options) error {
 		if err != nil {
 			return err
 		}
-		store := redis.NewClusterClient(&redis.ClusterOptions{
-			Addrs: []string{node.ClientAddress}, Username: access.UserName, Password: access.Password, TLSConfig: access.TLSConfig,
-		})
+		redisOptions := &redis.UniversalOptions{
+			Addrs: []string{node.ClientAddress}, IsClusterMode: o.Proxy == "", Username: access.UserName, Password: access.Password, TLSConfig: access.TLSConfig,
+		}
+		if o.Proxy != "" {
+			redisOptions.Addrs, redisOptions.TLSConfig, redisOptions.PoolSize = []string{o.Proxy}, nil, proxyPoolSize
+		}
+		store := redis.NewUniversalClient(redisOptions)
 		defer store.Close()
 		return measureRequests(o, cards, func(keys card) error {
 			values, err := store.MGet(ctx, keys...).Result()
@@ -136,7 +143,8 @@ func drawZipfIndex(count int) int {
 
 // measureRequests sends Poisson arrivals in an open loop, and times each from its scheduled start.
 func measureRequests(o *options, cards []card, sendRequest func(card) error) error {
-	latencies := make([]time.Duration, max(int(o.Rate*o.Duration.Seconds()), 1))
+	warmupCount := int(o.Rate * o.Warmup.Seconds())
+	latencies := make([]time.Duration, warmupCount+max(int(o.Rate*o.Duration.Seconds()), 1))
 	var requests errgroup.Group
 	startCPUTime, dueAt := readCPUTime(), time.Now()
 	for index := range latencies {
@@ -153,11 +161,12 @@ func measureRequests(o *options, cards []card, sendRequest func(card) error) err
 	if err := requests.Wait(); err != nil {
 		return err
 	}
-	cpuTime := readCPUTime() - startCPUTime
+	cpuTime := (readCPUTime() - startCPUTime) / time.Duration(len(latencies))
+	latencies = latencies[warmupCount:]
 	slices.Sort(latencies)
 	getQuantile := func(share float64) float64 { return 1000 * latencies[int(share*float64(len(latencies)-1))].Seconds() }
 	fmt.Printf("%s: p50 %.2f, p99 %.2f, p99.9 %.2f, max %.1f ms; %.1f µs of CPU each\n",
-		o.Mode, getQuantile(0.5), getQuantile(0.99), getQuantile(0.999), getQuantile(1), 1e6*cpuTime.Seconds()/float64(len(latencies)))
+		o.Mode, getQuantile(0.5), getQuantile(0.99), getQuantile(0.999), getQuantile(1), 1e6*cpuTime.Seconds())
 	return nil
 }
 
