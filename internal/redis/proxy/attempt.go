@@ -103,11 +103,13 @@ func (s *session) finishOldestAttempt(l *link, reply []byte) {
 	if !l.isRejected {
 		s.proxy.router.RecordAcceptance(l.identity)
 	}
-	if len(reply) > maxRetainedSize {
+	if len(reply) > routing.MinTransferSize {
 		l.largeReplyAt = time.Now()
 	}
 	a := l.attempts[0]
-	l.attempts[0], l.attempts = nil, l.attempts[1:]
+	if l.attempts[0], l.attempts = nil, l.attempts[1:]; len(l.attempts) == 0 {
+		l.attempts = nil
+	}
 	if s.releaseIfIdle(l); a.isAnswered {
 		return
 	}

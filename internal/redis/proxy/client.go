@@ -69,7 +69,7 @@ func (s *session) changeIdentity(requested routing.Identity, arguments [][]byte)
 		s.answerWithError(protocol.NewLimitError("size of the user name and password", size, maxCredentialsSize))
 		return false
 	}
-	s.waitUntil(func() bool { return len(s.calls) == 0 })
+	s.waitUntil(func() bool { return len(s.calls.elements) == 0 })
 	previous := s.identity
 	s.identity = requested
 	s.isLoggingIn = requested.UserName == "" || requested.UserName != previous.UserName || requested.Password != previous.Password
@@ -134,7 +134,7 @@ func (s *session) handleQuit([][]byte) error {
 func (s *session) handleReset([][]byte) error {
 	s.endTransaction()
 	s.endWatch()
-	s.waitUntil(func() bool { return len(s.calls) == 0 })
+	s.waitUntil(func() bool { return len(s.calls.elements) == 0 })
 	hadCredentials := s.identity.UserName != ""
 	if s.clientState = (clientState{libraryName: s.libraryName}); hadCredentials {
 		s.updateReadDeadline()

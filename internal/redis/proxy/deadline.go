@@ -32,7 +32,7 @@ func (s *session) handleClientDeadline(arguments [][]byte) error {
 func (s *session) setTimeout(r *request, isWatch bool) {
 	r.startedAt, r.timeout, r.clientDeadline = s.receivedAt, s.proxy.options.AnswerTimeout, s.clientDeadline
 	if s.isBulkMode() {
-		if r.timeout *= protocol.BulkTimeoutFactor; r.isWrite && len(s.calls) == 1 && s.unsentSize == 0 {
+		if r.timeout *= protocol.BulkTimeoutFactor; r.isWrite && len(s.calls.elements) == 1 && s.unsentSize == 0 {
 			r.startedAt = s.arrivals.GetSilenceStart()
 		}
 	} else if r.isWrite || isWatch {
@@ -156,7 +156,9 @@ func (s *session) answerOrdered(a *attempt, reply []byte) {
 			reply = encodeAbort(reply) // A library would resend the transaction without its WATCH.
 		}
 	}
-	s.answerRequest(a.request, reply)
+	if s.answerRequest(a.request, reply); a.isSent && a.failure == "" {
+		a.request.payload = nil // The runtime retains a stopped timer, and so a, for a while.
+	}
 }
 
 func (s *session) refuseOrdered(a *attempt, reason string) {

@@ -55,7 +55,7 @@ func (s *session) resumeDeferredReads() {
 			continue
 		}
 		count := min((s.getMemoryLimit()-s.getMemorySize())/next.replySize, len(next.requests))
-		if s.unsentSize == 0 && next.requests[0].call == s.calls[0] && s.resumedCount == 0 {
+		if s.unsentSize == 0 && next.requests[0].call == s.calls.elements[0] && s.resumedCount == 0 {
 			count = max(count, 1)
 		}
 		if count <= 0 {

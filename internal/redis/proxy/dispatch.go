@@ -121,7 +121,7 @@ func (s *session) forwardCommand(arguments [][]byte, convert func(reply []byte) 
 
 // queryKeyspace runs a command on all slots after the connection's earlier commands, and before its later ones, as a node does.
 func (s *session) queryKeyspace(arguments [][]byte) error {
-	if s.waitUntil(func() bool { return len(s.calls) == 0 }) && s.isBulkMode() {
+	if s.waitUntil(func() bool { return len(s.calls.elements) == 0 }) && s.isBulkMode() {
 		s.receivedAt = time.Now()
 	}
 	s.waitForSuccess(s.forwardCommand(arguments, nil))

@@ -14,10 +14,7 @@ import (
 	"github.com/leasekv/leasekv/internal/redis/writerule"
 )
 
-const (
-	readBufferSize = 16 << 10
-	idleTimeout    = 5 * time.Minute
-)
+const idleTimeout = 5 * time.Minute
 
 // link is a connection for ordered requests, which routing.Writer cannot pipeline. It belongs to one session while it has
 // unanswered commands or watched keys, so no client waits behind another.
@@ -25,7 +22,7 @@ type link struct {
 	node     *routing.Node
 	pool     *linkPool
 	identity routing.Identity
-	output   *sender
+	output   sender
 	close    context.CancelFunc
 	// owner is nil while the link is idle. It changes under the mutex of the pool, which also guards the next fields.
 	owner                  atomic.Pointer[session]
@@ -68,11 +65,10 @@ func (l *link) runConnection(ctx context.Context, p *Proxy) {
 	if err == nil {
 		context.AfterFunc(ctx, func() { _ = connection.Close() })
 		// After a failed write, the replies that have arrived are still read.
-		go l.output.sendQueuedBytes(func(data []byte) { _, _ = connection.Write(data) })
+		l.output.startSending(func(data []byte) { _, _ = connection.Write(data) })
 		err = l.receiveReplies(newReplyReader(timedReader{l, connection, p.options.AnswerTimeout}))
 	}
 	l.close()
-	l.output.closeQueue()
 	if owner := l.pool.removeLink(l); owner != nil {
 		owner.handleLinkFailure(l, err)
 	}

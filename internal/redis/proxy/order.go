@@ -51,6 +51,8 @@ type slotState struct {
 
 type ordering struct {
 	slots map[topology.Slot]slotState
+	// peakSlotCount is the largest size of slots so far, since a map never shrinks.
+	peakSlotCount int
 	// links has the session's links that accept further requests.
 	links map[*routing.Node]*link
 	// openBatches collect reads until the input is exhausted.
@@ -94,11 +96,20 @@ func (s *session) startInput(inputWait time.Duration, isBufferFull bool) {
 		case s.mayHaveBacklog && uncertain.inputWait < maxBacklogWait:
 			s.uncertainCalls[slot] = uncertain
 		default:
-			delete(s.uncertainCalls, slot)
+			if delete(s.uncertainCalls, slot); len(s.uncertainCalls) == 0 {
+				s.uncertainCalls = make(map[topology.Slot]uncertainCall)
+			}
 		}
 	}
 	// A read with TLS returns one record, however many have arrived.
 	s.mayHaveBacklog, s.receivedAt = isBufferFull || s.proxy.options.ListenerTLSConfig != nil, time.Now()
+}
+
+// releaseIdleMemory follows the reply to the last unanswered call.
+func (s *session) releaseIdleMemory() {
+	if s.deferred = nil; s.peakSlotCount > maxRetainedCount {
+		s.slots, s.peakSlotCount = make(map[topology.Slot]slotState), 0
+	}
 }
 
 func (s *session) getLink(target *routing.Node) *link {
@@ -125,6 +136,7 @@ func (s *session) submitRequest(r request, required *link) {
 	if r.isWrite {
 		r.origin = s.getOrigin()
 	}
+	s.peakSlotCount = max(s.peakSlotCount, len(s.slots))
 	r.call.memorySize += len(r.payload) + requestOverhead
 	s.addMemoryUsage(len(r.payload) + requestOverhead)
 	if r.slot != noSlot && !s.hasPipelinedWrite {

@@ -48,7 +48,7 @@ func (s *session) acquireLink(target *routing.Node, canBeSuperseded bool) *link 
 		}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &link{node: target, pool: p, identity: s.identity, output: newSender(), close: cancel, createdAt: time.Now()}
+	l := &link{node: target, pool: p, identity: s.identity, close: cancel, createdAt: time.Now()}
 	l.owner.Store(s)
 	l.output.enqueueBytes(l.nodeClock.AppendDeadline(nil, l.createdAt))
 	if canBeSuperseded {

@@ -44,6 +44,7 @@ type Proxy struct {
 	reader       *routing.Reader
 	linkPools    sync.Map // From *routing.Node to *linkPool.
 	memorySize   atomic.Int64
+	sessionCount atomic.Int32
 	inputMonitor resp.InputMonitor
 	// startedAt is zero on the clock of CLIENT DEADLINE.
 	startedAt time.Time
@@ -81,14 +82,13 @@ func (p *Proxy) Serve(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	group.Go(func() { p.inputMonitor.SampleSockets(ctx) })
-	var sessionCount atomic.Int32
 	for id := int64(1); ; id++ {
 		client, err := listener.Accept()
 		switch {
 		case err == nil:
 			group.Go(func() {
-				defer sessionCount.Add(-1)
-				newSession(p, client, id).serve(ctx, sessionCount.Add(1) <= maxSessionCount)
+				defer p.sessionCount.Add(-1)
+				newSession(p, client, id).serve(ctx, p.sessionCount.Add(1) <= maxSessionCount)
 			})
 		case ctx.Err() != nil:
 			return nil

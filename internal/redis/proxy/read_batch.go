@@ -64,7 +64,9 @@ func (s *session) sendOpenBatches() {
 		reads = append(reads, &b.read)
 	}
 	clear(s.openBatches)
-	s.openBatches = s.openBatches[:0]
+	if s.openBatches = s.openBatches[:0]; cap(s.openBatches) > maxRetainedCount {
+		s.openBatches = nil
+	}
 	s.mutex.Unlock()
 	defer s.mutex.Lock()
 	s.proxy.reader.StartReads(reads)

@@ -2,69 +2,61 @@ package proxy
 
 import "sync"
 
-// maxRetainedSize is the largest capacity that an idle buffer keeps.
-const maxRetainedSize = 64 << 10
-
-// sender lets goroutines that hold a lock send without blocking. Its methods are safe for concurrent use.
+// sender lets goroutines that hold a lock send without blocking. It has a goroutine and buffers only while it has
+// output. Its methods are safe for concurrent use.
 type sender struct {
-	mutex   sync.Mutex
-	hasWork sync.Cond
-	// chunks precede buffer. One growing buffer would occupy several times the size that the memory limits count.
-	chunks   [][]byte
-	buffer   []byte
-	isClosed bool
+	goroutine sync.WaitGroup
+
+	mutex sync.Mutex
+	write func([]byte) // Nil until startSending.
+	// One growing buffer would occupy several times the size that the memory limits count.
+	chunks    queue[[]byte]
+	isSending bool
 }
 
-func newSender() *sender {
-	s := new(sender)
-	s.hasWork.L = &s.mutex
-	return s
+// startSending sets the function that gets all output, in order. It must not retain its argument.
+func (s *sender) startSending(write func([]byte)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.write = write
+	s.startGoroutineIfNeeded()
 }
 
 // enqueueBytes may retain data, which must not change.
 func (s *sender) enqueueBytes(data []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.buffer) > 0 && len(s.buffer)+len(data) > maxRetainedSize {
-		s.chunks, s.buffer = append(s.chunks, s.buffer), nil
+	switch chunks := s.chunks.elements; {
+	case len(data) == 0:
+	case len(data) > readBufferSize:
+		s.chunks.pushBack(data)
+	case len(chunks) > 0 && len(chunks[len(chunks)-1])+len(data) <= readBufferSize:
+		chunks[len(chunks)-1] = append(chunks[len(chunks)-1], data...)
+	default:
+		s.chunks.pushBack(append(acquireBuffer(), data...))
 	}
-	if len(data) > maxRetainedSize {
-		s.chunks = append(s.chunks, data)
-	} else {
-		s.buffer = append(s.buffer, data...)
-	}
-	s.hasWork.Signal()
+	s.startGoroutineIfNeeded()
 }
 
-// closeQueue makes sendQueuedBytes return once it has sent everything.
-func (s *sender) closeQueue() {
+func (s *sender) startGoroutineIfNeeded() {
+	if !s.isSending && s.write != nil && len(s.chunks.elements) > 0 {
+		s.isSending = true
+		s.goroutine.Go(s.sendChunks)
+	}
+}
+
+func (s *sender) sendChunks() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isClosed = true
-	s.hasWork.Signal()
+	for len(s.chunks.elements) > 0 {
+		chunk := s.chunks.popFront()
+		s.mutex.Unlock()
+		s.write(chunk)
+		releaseBuffer(chunk)
+		s.mutex.Lock()
+	}
+	s.isSending = false
 }
 
-func (s *sender) sendQueuedBytes(write func([]byte)) {
-	var data []byte
-	for {
-		s.mutex.Lock()
-		for len(s.chunks) == 0 && len(s.buffer) == 0 && !s.isClosed {
-			s.hasWork.Wait()
-		}
-		if len(s.chunks) > 0 {
-			chunk := s.chunks[0]
-			s.chunks[0], s.chunks = nil, s.chunks[1:]
-			s.mutex.Unlock()
-			write(chunk)
-			continue
-		}
-		data, s.buffer = s.buffer, data[:0]
-		s.mutex.Unlock()
-		if len(data) == 0 {
-			return
-		}
-		if write(data); cap(data) > maxRetainedSize {
-			data = nil
-		}
-	}
-}
+// waitUntilSent follows the last enqueueBytes.
+func (s *sender) waitUntilSent() { s.goroutine.Wait() }

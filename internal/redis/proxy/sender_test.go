@@ -5,11 +5,12 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
 func TestSenderKeepsTheOrderWithoutLargeCopies(t *testing.T) {
-	output, random := newSender(), rand.New(rand.NewPCG(1, 2))
+	output, random := new(sender), rand.New(rand.NewPCG(1, 2))
 	var expected, sent []byte
 	isOriginal := make(map[*byte]bool)
 	for index := range 200 {
@@ -17,10 +18,10 @@ func TestSenderKeepsTheOrderWithoutLargeCopies(t *testing.T) {
 		output.enqueueBytes(data)
 		expected, isOriginal[&data[0]] = append(expected, data...), true
 	}
-	output.closeQueue()
-	output.sendQueuedBytes(func(data []byte) {
-		require.True(t, len(data) <= maxRetainedSize || isOriginal[&data[0]], "a copy of %d bytes", len(data))
+	output.startSending(func(data []byte) {
+		assert.True(t, len(data) <= readBufferSize || isOriginal[&data[0]], "a copy of %d bytes", len(data))
 		sent = append(sent, data...)
 	})
+	output.waitUntilSent()
 	require.True(t, bytes.Equal(expected, sent))
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +28,9 @@ const (
 	lingerTimeout           = 100 * time.Millisecond
 )
 
+// maxRetainedCount is the largest capacity of a list or map that an idle session keeps.
+const maxRetainedCount = 32
+
 // call is a command of the client.
 type call struct {
 	// replies has an element for each request. If merge is nil, the only one is the reply to the command.
@@ -45,13 +47,13 @@ type session struct {
 	proxy  *Proxy
 	client net.Conn
 	id     int64
-	output *sender
+	output sender
 
 	mutex sync.Mutex
 	// progress wakes the goroutine that reads commands.
 	progress sync.Cond
 	// calls has the commands whose replies are not in output yet, oldest first.
-	calls      []*call
+	calls      queue[*call]
 	callCount  uint64
 	memorySize atomic.Int64
 	unsentSize int // Of the replies in output.
@@ -64,7 +66,7 @@ type session struct {
 }
 
 func newSession(p *Proxy, socket net.Conn, id int64) *session {
-	s := &session{proxy: p, id: id, output: newSender()}
+	s := &session{proxy: p, id: id}
 	s.arrivals = p.inputMonitor.TrackSocket(socket)
 	if s.client = wrapSocket(socket, s.arrivals); p.options.ListenerTLSConfig != nil {
 		s.client = tls.Server(s.client, p.options.ListenerTLSConfig)
@@ -78,8 +80,7 @@ func newSession(p *Proxy, socket net.Conn, id int64) *session {
 func (s *session) serve(ctx context.Context, isAdmitted bool) {
 	defer s.client.Close()
 	defer s.arrivals.StopTracking()
-	var group sync.WaitGroup
-	group.Go(func() { s.output.sendQueuedBytes(s.writeReplies) })
+	s.output.startSending(s.writeReplies)
 	s.mutex.Lock()
 	defer context.AfterFunc(ctx, func() {
 		s.mutex.Lock()
@@ -95,10 +96,9 @@ func (s *session) serve(ctx context.Context, isAdmitted bool) {
 	}
 	s.endTransaction()
 	s.endWatch()
-	s.waitUntil(func() bool { return len(s.calls) == 0 })
+	s.waitUntil(func() bool { return len(s.calls.elements) == 0 })
 	s.mutex.Unlock()
-	s.output.closeQueue()
-	group.Wait()
+	s.output.waitUntilSent()
 	// Closing a socket that has unread input resets the connection, which can discard the last replies.
 	if closer, canCloseWrite := s.client.(interface{ CloseWrite() error }); canCloseWrite && closer.CloseWrite() == nil {
 		_ = s.client.SetReadDeadline(time.Now().Add(lingerTimeout))
@@ -123,38 +123,35 @@ func (s *session) updateReadDeadline() {
 
 func (s *session) readCommands() {
 	var parser protocol.Parser
-	inputCharge := 0
-	defer func() { s.proxy.memorySize.Add(int64(-inputCharge)) }()
-	for input := make([]byte, 0, readBufferSize); !s.isClosing && !s.isInputStopped; {
+	input := newInputBuffer(s.proxy)
+	defer input.replaceData(nil)
+	for !s.isClosing && !s.isInputStopped {
 		s.mutex.Unlock()
 		startedAt := time.Now()
-		size, err := s.client.Read(input[len(input):cap(input)])
+		size, err := s.client.Read(input.data[len(input.data):cap(input.data)])
 		s.mutex.Lock()
-		input = input[:len(input)+size]
+		input.data = input.data[:len(input.data)+size]
 		if s.receivedAt.IsZero() {
 			s.abandonment.RecordRead(size, time.Time{})
 		} else {
 			s.abandonment.RecordRead(size, startedAt)
 		}
-		s.startInput(time.Since(startedAt), len(input) == cap(input))
-		unparsed := s.executeCommands(&parser, input)
+		s.startInput(time.Since(startedAt), len(input.data) == cap(input.data))
+		unparsed := s.executeCommands(&parser, input.data)
 		s.sendOpenBatches()
 		s.isClosing, s.mayHaveBacklog = s.isClosing || err != nil, s.mayHaveBacklog || len(unparsed) > 0
-		switch {
-		case len(unparsed) >= readBufferSize && s.needsAuthentication():
-			s.answerWithError(protocol.NewLimitError("Protocol error: unauthenticated request size", len(unparsed)+1, readBufferSize))
-			s.isClosing = true
-		case len(unparsed) == cap(input):
-			if err := s.proxy.reserveMemory(len(input), inputCharge); err != nil {
-				s.answerWithError(err)
-				return
-			}
-			input, inputCharge = slices.Grow(input, len(input)), inputCharge+len(input)
-		case len(unparsed) == 0 && cap(input) > maxRetainedSize:
-			s.proxy.memorySize.Add(int64(-inputCharge))
-			input, parser, inputCharge = make([]byte, 0, readBufferSize), protocol.Parser{}, 0
-		case len(unparsed) < len(input):
-			input = append(input[:0], unparsed...)
+		if cap(parser.Arguments) > maxRetainedCount {
+			parser.Arguments = nil
+		}
+		clear(parser.Arguments[:cap(parser.Arguments)]) // They would retain a former buffer.
+		if len(unparsed) >= readBufferSize && s.needsAuthentication() {
+			err = protocol.NewLimitError("Protocol error: unauthenticated request size", len(unparsed)+1, readBufferSize)
+		} else {
+			err = input.retainUnparsed(unparsed)
+		}
+		if err != nil {
+			s.answerWithError(err)
+			return
 		}
 	}
 }
@@ -172,7 +169,7 @@ func (s *session) executeCommands(parser *protocol.Parser, input []byte) (unpars
 		}
 		if input = input[size:]; len(arguments) > 0 {
 			if s.waitUntil(func() bool {
-				return len(s.calls) < maxPipelineDepth && s.getMemorySize() < s.getMemoryLimit() && s.bulkWindow.hasCapacity()
+				return len(s.calls.elements) < maxPipelineDepth && s.getMemorySize() < s.getMemoryLimit() && s.bulkWindow.hasCapacity()
 			}) {
 				s.receivedAt = time.Now()
 			}
@@ -239,7 +236,7 @@ func (s *session) addMemoryUsage(size int) {
 func (s *session) addCall(requestCount int, merge func([][]byte) []byte) *call {
 	s.callCount++
 	added := &call{sequence: s.callCount, replies: make([][]byte, requestCount), merge: merge, unansweredCount: requestCount}
-	s.calls = append(s.calls, added)
+	s.calls.pushBack(added)
 	return added
 }
 
@@ -261,8 +258,8 @@ func (s *session) answerRequest(r request, reply []byte) {
 	r.call.unansweredCount--
 	r.call.memorySize += len(reply)
 	s.addMemoryUsage(len(reply))
-	for len(s.calls) > 0 && s.calls[0].unansweredCount == 0 {
-		first := s.calls[0]
+	for len(s.calls.elements) > 0 && s.calls.elements[0].unansweredCount == 0 {
+		first := s.calls.popFront()
 		if reply = first.replies[0]; first.merge != nil {
 			reply = first.merge(first.replies)
 		}
@@ -275,7 +272,10 @@ func (s *session) answerRequest(r request, reply []byte) {
 		s.addMemoryUsage(len(reply) - first.memorySize)
 		s.unsentSize += len(reply)
 		s.output.enqueueBytes(reply)
-		first.isDelivered, s.calls[0], s.calls = true, nil, s.calls[1:]
+		first.isDelivered = true
+	}
+	if len(s.calls.elements) == 0 {
+		s.releaseIdleMemory()
 	}
 	s.progress.Signal()
 }

@@ -110,7 +110,7 @@ func (l *readLink) addReply(reply, refusal []byte) (isAttemptEnd bool, _ error) 
 		return false, errUnexpectedReply
 	}
 	a := l.attempts[0]
-	if len(reply) > minTransferSize {
+	if len(reply) > MinTransferSize {
 		l.extendDeadlines(now)
 	}
 	if l.refusal == nil && refusal != nil {

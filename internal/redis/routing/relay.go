@@ -10,8 +10,8 @@ import (
 
 // This file has what a proxy needs beyond a client: a memory limit for replies, and connections that keep an order.
 
-// minTransferSize is the size from which a reply postpones the deadlines of the relayed reads on its link.
-const minTransferSize = 64 << 10
+// MinTransferSize is the size from which a reply postpones the deadlines of the relayed reads on its link.
+const MinTransferSize = 64 << 10
 
 // Relay receives the replies of a Read for another client. That client does its own retries, so the Read fails once
 // each node has. Only HandleReplies may call the Reader, or take a mutex.
