@@ -29,6 +29,8 @@ type attempt struct {
 	timer                 *time.Timer
 	sentAt, writeDeadline time.Time
 	isSent, isAnswered    bool
+	// isDeferred is set with isAnswered if another attempt will answer the read.
+	isDeferred bool
 	// followsPrefix is set while the CLIENT DEADLINE ahead of a write, or the CLIENT CLOCK ahead of a read, is unanswered.
 	followsPrefix bool
 	// failure is set once the request has left its slot without a reply.
@@ -110,6 +112,7 @@ func (s *session) finishOldestAttempt(l *link, reply []byte) {
 	if l.attempts[0], l.attempts = nil, l.attempts[1:]; len(l.attempts) == 0 {
 		l.attempts = nil
 	}
+	laterAttempts := l.attempts // Another session may take an idle l.
 	if s.releaseIfIdle(l); a.isAnswered {
 		return
 	}
@@ -118,6 +121,8 @@ func (s *session) finishOldestAttempt(l *link, reply []byte) {
 		reply = a.request.selectReply(reply, a.firstError)
 	case a.request.isWrite:
 		reply = command.EncodeUncertain(discardReason)
+	case s.deferOrderedReads(a, laterAttempts, len(reply)):
+		return
 	default:
 		reply = command.EncodeTryAgain(discardReason)
 	}

@@ -113,7 +113,7 @@ func (s *session) isDelayedByTransfer(a *attempt) bool {
 		return false
 	}
 	oldest := a.link.attempts[0]
-	return !oldest.isAnswered && !oldest.request.isWrite
+	return oldest.isDeferred || !oldest.isAnswered && !oldest.request.isWrite
 }
 
 // expireOrdered takes the mutex. The attempt stays on its link, whose reply is then discarded.

@@ -40,6 +40,29 @@ func (s *session) deferReads(unanswered []request, successors deferredReads) {
 	s.deferred = slices.Insert(s.deferred, index, deferredReads{requests, successors.replySize})
 }
 
+// deferOrderedReads defers the read first, whose reply does not fit, and those of its slot among laterAttempts. That is
+// impossible once a later write of the slot was sent, because the repeated reads would see it.
+func (s *session) deferOrderedReads(first *attempt, laterAttempts []*attempt, replySize int) (isDeferred bool) {
+	attempts := []*attempt{first}
+	for _, a := range laterAttempts {
+		if a.request.call != nil && a.request.slot == first.request.slot {
+			attempts = append(attempts, a)
+		}
+	}
+	if slices.ContainsFunc(attempts, func(a *attempt) bool { return a.request.isWrite || a.isLinkRequired || a.isAnswered }) {
+		return false
+	}
+	var requests []request
+	for _, a := range attempts {
+		a.timer.Stop()
+		a.isAnswered, a.isDeferred, requests = true, true, append(requests, a.request)
+	}
+	s.detachLink(first.link)
+	s.deferReads(requests, deferredReads{replySize: replySize})
+	s.resumeDeferredReads()
+	return true
+}
+
 // resumeDeferredReads sends the oldest deferred reads that probably fit. The client's next reply is read in any case.
 func (s *session) resumeDeferredReads() {
 	if len(s.deferred) == 0 {

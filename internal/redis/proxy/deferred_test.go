@@ -95,23 +95,42 @@ func TestSplitReadAboveTheMemoryLimitIsRefused(t *testing.T) {
 	c.connectClient("MGET a b c d e f g h i j k l m n o p q r s t").expectReplies("-TRYAGAIN")
 }
 
-func TestLargeReadsBehindAWriteOfTheirSlotSucceed(t *testing.T) {
-	t.Parallel()
-	c := startProxyWithoutMemory(t)
-	commands, value := []string{"SET bar 1", "GET {bar}1", "GET {bar}2"}, strings.Repeat("v", 2*minSessionMemory)
+// exceedMemoryBehindAWrite returns a client whose next reply is that of GET {bar}2, which did not fit.
+func (c *testCluster) exceedMemoryBehindAWrite(laterCommand string) *testClient {
+	commands, value := []string{"SET bar 1", "GET {bar}1", "GET {bar}2", laterCommand}, strings.Repeat("v", 2*minSessionMemory)
 	client := c.connectClient(append([]string{"GET foo"}, commands...)...)
 	blocker := c.nodes[1].expectCommands("GET foo") // The later replies wait for it.
-	c.nodes[0].expectCommands(commands...).sendReplies("+OK", fmt.Sprint("$", len(value)), value, fmt.Sprint("$", len(value)), value)
+	c.nodes[0].expectCommands(commands...).sendReplies("+OK", fmt.Sprint("$", len(value)), value, fmt.Sprint("$", len(value)), value, "+OK")
 	pool := c.proxy.getLinkPool(c.proxy.router.SelectOrderedNode(0, nil))
-	require.Eventually(t, func() bool {
+	require.Eventually(c.t, func() bool {
 		pool.mutex.Lock()
 		defer pool.mutex.Unlock()
 		return len(pool.idle) > 0
 	}, testTimeout, time.Millisecond)
 	blocker.sendReplies("+foo")
 	client.expectReplies("+foo", "+OK", "$")
+	return client
+}
+
+func TestLargeReadsBehindAWriteOfTheirSlotSucceed(t *testing.T) {
+	t.Parallel()
+	c := startProxyWithoutMemory(t)
+	client := c.exceedMemoryBehindAWrite("GET {bar}3")
+	client.sendCommands("SET bar 2")
+	for _, text := range []string{"GET {bar}2", "GET {bar}3", "SET bar 2"} {
+		received := c.nodes[0].expectCommands(text)
+		c.expectNoCommand()
+		received.sendReplies("+" + text)
+		client.expectReplies("+" + text)
+	}
+}
+
+func TestLargeReadsBetweenWritesOfTheirSlotSucceed(t *testing.T) {
+	t.Parallel()
+	client := startProxyWithoutMemory(t).exceedMemoryBehindAWrite("SET {bar}2 new")
 	reply, err := client.reader.ReadEncodedReply()
 	require.NoError(t, err)
+	client.expectReplies("+OK")
 	assert.False(knownissue.ExpectFailure(t, "proxy-discards-large-replies"), protocol.IsErrorReply(reply))
 }
 
