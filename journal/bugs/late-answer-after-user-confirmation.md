@@ -8,6 +8,8 @@
 
 **Fix.** The wait clears that flag.
 
-**Test.** `TestWaitForUsersCountsTowardLaterPacket`.
+**Regression.** The [arrival times of writes](../write-deadline.md) replaced that flag, and reads then took up to 4.4 s again. They now use the same arrival time after such a wait.
+
+**Tests.** `TestWaitForUsersCountsTowardCommandsThatArriveMeanwhile`, `TestWaitForUsersCountsTowardTheTimeoutOfReads`.
 
 **Cost.** One more read after such a wait.

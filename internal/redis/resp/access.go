@@ -28,8 +28,9 @@ const (
 // access is the authentication state of a connection.
 type access struct {
 	// user is nil before authentication, and on a server without users.
-	user                 *security.User
-	unauthenticatedCount int
+	user                    *security.User
+	unauthenticatedCount    int
+	confirmationWaitEndedAt time.Time
 }
 
 func (c *connection) needsAuthentication() bool {
@@ -127,7 +128,9 @@ func isAdministrativeAction(spec *command.Spec, arguments [][]byte) bool {
 func (c *connection) awaitCurrentUsers() error {
 	if check := c.server.options.CheckUsersConfirmed; check != nil && check(time.Time{}) != nil {
 		c.sendOutput()
-		return check(c.getWriteStartTime().Add(maxConfirmationWait))
+		err := check(c.getWriteStartTime().Add(maxConfirmationWait))
+		c.confirmationWaitEndedAt = time.Now()
+		return err
 	}
 	return nil
 }

@@ -64,9 +64,18 @@ func (c *connection) getWriteStartTime() time.Time {
 	}
 }
 
+// getReadStartTime counts a wait for confirmed users toward the timeout of the reads that it has delayed.
+func (c *connection) getReadStartTime() time.Time {
+	receivedAt := c.getReceiveTime()
+	if arrivedAt := c.socket.arrivals.GetArrivalTime(); arrivedAt.Before(c.confirmationWaitEndedAt) {
+		return receivedAt.Add(-min(receivedAt.Sub(arrivedAt), maxConfirmationWait))
+	}
+	return receivedAt
+}
+
 // computeDeadline returns the deadline of the command that is being executed.
 func (c *connection) computeDeadline(isWrite bool) commandDeadline {
-	startedAt, timeout := c.getReceiveTime(), c.server.options.AnswerTimeout
+	startedAt, timeout := c.getReadStartTime(), c.server.options.AnswerTimeout
 	if isWrite {
 		startedAt = c.getWriteStartTime()
 	}

@@ -165,6 +165,38 @@ func TestWaitForUsersCountsTowardCommandsThatArriveMeanwhile(t *testing.T) {
 	client.runScript("MULTI => +OK\nEXEC => nil")
 }
 
+func TestWaitForUsersCountsTowardTheTimeoutOfReads(t *testing.T) {
+	t.Parallel()
+	const waitTime = time.Second
+	waitStarted, inputSent := make(chan struct{}), make(chan struct{})
+	var isConfirmed atomic.Bool
+	site := startSite(t, Options{Users: createWriter(t), AnswerTimeout: testTimeout, CheckUsersConfirmed: func(deadline time.Time) error {
+		if !deadline.IsZero() {
+			close(waitStarted)
+			<-inputSent
+			time.Sleep(waitTime + maxWakeDelay)
+			isConfirmed.Store(true)
+		}
+		if !isConfirmed.Load() {
+			return command.Error("LOADING cause")
+		}
+		return nil
+	}})
+	site.update(func() { site.isHolding, site.hasNoLease = true, true })
+	client := site.dialServer(t, 0)
+	client.sendCommands("AUTH default-password", "GET a")
+	<-waitStarted
+	client.sendCommands("GET b")
+	expectedBefore := time.Now().Add(testTimeout + waitTime)
+	close(inputSent)
+	defer site.completeRequests(site.takeRequests(t, 2)...)
+	p := &site.servers[0].listConnections()[0].pipeline
+	p.applyChange(func() {
+		assert.Less(t, p.head.deadline.answerAt, expectedBefore)
+		assert.Less(t, p.tail.deadline.answerAt, expectedBefore)
+	})
+}
+
 // Valkey on x86-64 compares signed bytes, so the range is from -1 to 'm'.
 func TestRangeWithByteOver127MatchesAsInValkey(t *testing.T) {
 	startSite(t, Options{}).dialServer(t, 0).runScript("MSET {b}a 1 {b}z 1 => +OK\nSCAN 0 MATCH {b}[m-\xff] => [67108864 [{b}a]]")
