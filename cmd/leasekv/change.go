@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -116,7 +117,11 @@ func (f *changeFlags) formatEvent(event changeEvent, configuration *config.Confi
 	case event.NewNode != nil:
 		files, name := f.ConfigPath, event.NewNode.Name
 		if directory := configuration.CredentialsDirectory; directory != "" {
-			files += ", " + security.GetBundlePath(directory) + ", " + security.GetUsersPath(directory) + " and " + security.GetNodeCertificatePath(directory, name)
+			files += ", " + security.GetBundlePath(directory)
+			if _, err := os.Stat(security.GetRevocationListPath(directory)); err == nil {
+				files += ", " + security.GetRevocationListPath(directory)
+			}
+			files += ", " + security.GetUsersPath(directory) + " and " + security.GetNodeCertificatePath(directory, name)
 		}
 		return fmt.Sprintf("node %s has ID %d: copy %s to its host, and start it with an empty data directory", name, event.NewNode.ID, files)
 	case event.RemovedNode != nil:
