@@ -15,22 +15,25 @@ import (
 
 // The routes of leasekv recover.
 const (
-	StoreClusterPath = ClusterPath + "?" + currentRecoveryParameter
+	StoreClusterPath = ClusterPath + "?" + previousRecoveryParameter + "&" + currentRecoveryParameter
 	CopiesPath       = "/recovery/copies"
 	FencesPath       = "/recovery/fences"
 	ResumptionsPath  = "/recovery/resumptions"
 )
 
-// currentRecoveryParameter marks the first request that changes a node as one of wire version 8 or later.
-const currentRecoveryParameter = "version8"
+// The first request that changes a node names the wire versions whose checks the command has. A node requires its own.
+const (
+	previousRecoveryParameter = "version8"
+	currentRecoveryParameter  = "version9"
+)
 
 // RefuseOlderRecovery wraps the route of DistributeCluster. An older leasekv recover cannot read this node's copies, or
-// lacks the checks against a second serving epoch, and stops only if this request is refused.
+// lacks the checks against lost writes and a second serving epoch, and stops only if this request is refused.
 func RefuseOlderRecovery(route Route) Route {
 	handler := route.Handler
 	route.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Header.Values(deploymentHeader) != nil && !request.URL.Query().Has(currentRecoveryParameter) {
-			writeResult(writer, errors.New("this node runs a newer release; run leasekv recover and every node with that release"), http.StatusConflict)
+			writeResult(writer, errors.New("this node runs a newer release; run leasekv recover from that release"), http.StatusConflict)
 			return
 		}
 		handler.ServeHTTP(writer, request)

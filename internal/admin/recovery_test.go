@@ -34,8 +34,14 @@ func TestOlderRecoveryIsRefused(t *testing.T) {
 	startServers(nodes)
 	client := &RecoveryClient{Context: t.Context(), Cluster: configuration.Cluster, Timeout: time.Minute, Connector: NewToolConnector(configuration)}
 	require.NoError(t, client.DistributeCluster())
-	err := client.Connector.CallNode(t.Context(), &client.Cluster.Nodes[0], time.Minute, http.MethodPut, ClusterPath, client.Cluster, nil)
-	require.ErrorContains(t, err, "newer release")
+	for _, olderPath := range []string{"/cluster", "/cluster?version8"} {
+		err := client.Connector.CallNode(t.Context(), &client.Cluster.Nodes[0], time.Minute, http.MethodPut, olderPath, client.Cluster, nil)
+		require.ErrorContains(t, err, "newer release", olderPath)
+	}
+}
+
+func TestRecoveryHasTheParameterThatWireVersion8Requires(t *testing.T) {
+	require.True(t, httptest.NewRequest(http.MethodPut, StoreClusterPath, nil).URL.Query().Has("version8"))
 }
 
 // The command repeats a request with a certificate only if it receives the refusal.
