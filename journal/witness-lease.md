@@ -25,6 +25,16 @@ The command checks the sites before it distributes the reduced membership. That 
 A cluster that has really lost every voter, or most voters and most other sites, must stay recoverable. `--assume-powered-off` is for that. Dropping the clause "or every voter" would cover the first case too,
 but then an outage of half of the non-voter sites would stop five healthy voters.
 
+## What a fence does not cover
+
+An independent tester (a model) found two ways to 200 stale reads of 200, and two sides that take writes, on nine real processes with three voters (one run each).
+
+**The command of b1d367f** makes none of these checks, and needs no log quorum. Nodes now refuse its first change, as they did for the commands before it (`TestOlderRecoveryIsRefused`).
+
+**A fenced node loses its disk,** starts with the old `cluster.toml`, and reaches only the destroyed voters' side. It is then their witness again. With its disk, or with the rewritten file, that side stayed down.
+No rule can prevent it: that side and the emptied node have the same files and messages if nobody ran `recover` and the other sites are merely down. They then have most voters and most sites, and must serve.
+Not counting emptied nodes would give up that promise, and would still miss a disk snapshot. `TestEmptiedWitnessMustStartWithTheRewrittenConfiguration` runs both executions and the remedy.
+
 ## Cost
 
 The simulator's world40, `TestFailoverTime` with 96 seeds. The random source was seeded again at each episode, so both columns have the same 288 faults. Times are the median, p90 and maximum, in ms.

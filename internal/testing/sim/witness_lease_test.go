@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/network/transport"
@@ -112,6 +114,39 @@ var witnessLeaseScenarios = []scenario{
 		s.runFor(3 * s.leasePeriod)
 		s.requireContinuousService(6)
 	}},
+}
+
+// An assumption of docs/guarantees.md: with the original configuration at node 6, the nodes 1, 2, 4, 5 and 6 get the same
+// messages with and without the recovery, and must serve without it.
+func TestEmptiedWitnessMustStartWithTheRewrittenConfiguration(t *testing.T) {
+	reconnectEmptiedWitness := func(s *simulation, cluster *topology.Cluster) {
+		s.crashNodes(6)
+		s.runFor(s.leasePeriod)
+		s.healLinks()
+		s.partitionNodes(3, 7)
+		s.restoreDisk(6, newDisk(cluster))
+		s.runFor(4 * s.leasePeriod)
+	}
+	requireNoViolation(t, useSites(3, 4), func(s *simulation) {
+		s.partitionNodes(1, 2, 4, 5)
+		s.runFor(8 * s.leasePeriod)
+		reconnectEmptiedWitness(s, s.cluster)
+		s.requireWriteWithin(1, s.leasePeriod)
+	})
+	for _, isRewritten := range []bool{false, true} {
+		violation := findViolation(t, "stale-read", useSites(3, 4), func(s *simulation) {
+			cluster := s.cluster
+			s.partitionNodes(1, 2, 4, 5)
+			s.declareDestroyed(1, 2, 4, 5).requireResumption()
+			s.repeatWrites(3, time.Second)
+			if isRewritten {
+				cluster = s.cluster
+			}
+			reconnectEmptiedWitness(s, cluster)
+			s.requireNoService(1, 2, 4, 5)
+		})
+		assert.Equal(t, isRewritten, violation == nil, "isRewritten %v, violation %v", isRewritten, violation)
+	}
 }
 
 // partitionNodes drops all messages between side and the other nodes.
