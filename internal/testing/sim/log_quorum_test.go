@@ -32,6 +32,27 @@ var logQuorumScenarios = []scenario{
 		s.rebootNodes(1, 2, 3, 4)
 		s.requireLastingBlockage()
 	}},
+	{"lossless-recovery-outvotes-one-disk-snapshot", 5, 2, nil, func(s *simulation) {
+		s.crashNodes(6, 7)
+		backups := s.writeToFirstThreeVoters()
+		s.rebootNodes(3)
+		s.restoreDisk(2, backups[2])
+		s.startNodes(6) // Half of the non-voter sites suffice for rule R8, but not for rule R6.
+		o := s.newOperator()
+		o.mode, s.checksEveryRecovery = forcedrecovery.ResumeIfLossless, true
+		o.requireResumption()
+	}},
+	{"lossless-recovery-loses-fourth-log-at-the-fence", 5, 2, nil, func(s *simulation) {
+		s.crashNodes(5, 7)
+		s.rebootNodes(1, 2, 3, 4)
+		first := s.newOperator()
+		first.mode, first.beforeFences = forcedrecovery.ResumeIfLossless, func() { s.crashNodes(4) }
+		first.requireRefusal(forcedrecovery.ErrTooFewLogs)
+		s.startNodes(4)
+		second := s.newOperator()
+		second.mode = forcedrecovery.ResumeIfLossless
+		second.requireResumption()
+	}},
 	{"later-epoch-returns-to-four-disk-snapshots", 5, 1, nil, func(s *simulation) {
 		snapshots := s.backUpDisks(1, 2, 3, 4, 6)
 		s.recoverWithout(1, 2)

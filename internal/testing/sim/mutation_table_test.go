@@ -198,6 +198,7 @@ var mutations = []mutation{
 	{"r8-silent-voter-without-witnesses", "cluster/forcedrecovery/plan.go", "siteCount > 0 && ", ""},
 	{"r8-removed-voter-counts-as-stopped", "cluster/forcedrecovery/plan.go", "s.isAnswered[id] || ", "s.isAnswered[id] || s.cluster.GetNode(id) == nil || "},
 	{"r8-empty-voter-knows-voter-set", "cluster/forcedrecovery/plan.go", "if s.mayLackVoterChange() {", "if false {"},
+	{"r8-lossless-without-log-quorum", "cluster/forcedrecovery/coordinator.go", "c.Mode == ResumeIfLossless && plan.AssumesNoRestore", "false"},
 	{"r8-silent-nodes-not-named", "cluster/forcedrecovery/coordinator.go", "len(plan.UnconfirmedNodes) > 0", "false"},
 	{"r8-kept-node-ignored", "cluster/forcedrecovery/history.go", "range s.kept {", "range s.kept[:0] {"},
 	{"r8-single-voter-serves", "engine/replica/recovery_resumption.go", "Voters: r.epochs.acceptedFence.Voters,", "Voters: []topology.NodeID{e.self.id},"},
