@@ -39,3 +39,6 @@ The same steps on real processes now keep all 200 freezes, and need no `--accept
 The scenarios `source-of-*` cover three and five voters with deltas and whole snapshots. At first they missed the mutation for whole snapshots, because an uncompacted log can rebuild a cleared store.
 
 **Cost,** not measured. A snapshot of one chunk is one atomic update, and costs nothing. A larger one is written twice, needs free space for both, and takes about five syncs, during which the shard applies no other update.
+
+With one range, a delta of 100 MB and 150 MiB free, both acceptors filled their disks and could not restart. After space was freed, a second `recover` kept all 200 freezes. `b1d367f` recovered at once,
+and so did the same data in 64 ranges (one run each). Deleting the file at such a start would give up the copy, so `staged-snapshot-fills-disk` stays open.
