@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
@@ -182,11 +183,7 @@ func (c *RecoveryClient) ResumeRanges(id topology.NodeID, resumptions []forcedre
 
 // Sleep implements forcedrecovery.Nodes.
 func (c *RecoveryClient) Sleep(duration time.Duration) error {
-	select {
-	case <-c.Context.Done():
-	case <-time.After(duration):
-	}
-	return context.Cause(c.Context)
+	return retry.Sleep(c.Context, duration)
 }
 
 // ReadClock implements forcedrecovery.Nodes.
