@@ -27,7 +27,7 @@ With real processes and an emulated clock that stops, the Go client read the old
 
 **A false bound** must harm only its connection, so it causes no resume, and its reads have their own queue and never become entries for that reason.
 
-**Ending the slow reads.** A client keeps its bound until the node reports a resume. The node detects no pause that is shorter than its round trips, or that outlasts its lease streams, and the bound would then take
+**Ending the slow reads.** A client keeps its bound until the node reports a resume. The node detects no pause that is shorter than its round trips, and the bound would then take
 500 s for each second of the pause to decay. So a connection also gets a resume reported once its lag has not grown for 10 s, or for the longest lease if that is more. By then every lease and estimate is from after the pause.
 
 **What remains, with its proof.** A client without a sample from before the pause sends the same bytes whether or not the node was paused, so the two executions of the bug record stay equal. That includes stock clients.

@@ -51,8 +51,8 @@ func (s *server) getClockOffset(faults wan.Faults) time.Duration {
 
 // SampleClock implements resp.Backend.
 func (s *server) SampleClock() clock.Sample {
-	detectedAt := s.getEngines().GetPauseDetectionTime()
+	earliest, latest := s.getEngines().GetPauseDetectionTimes()
 	sample := s.clock.ReadSample()
-	sample.ResumedAt = max(sample.ResumedAt, detectedAt)
+	sample.ResumedAt, sample.PauseDetectedAt = max(sample.ResumedAt, earliest), max(sample.ResumedAt, latest)
 	return sample
 }

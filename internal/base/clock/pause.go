@@ -34,6 +34,8 @@ func (d *PauseDetector) getMaxVoterTime(localTime Instant) Instant {
 type Sample struct {
 	// ResumedAt is the last pause that has ended all earlier leases and estimates, or zero.
 	Elapsed, ResumedAt Instant
+	// PauseDetectedAt is when any part of the node last learned of a pause, or zero.
+	PauseDetectedAt Instant
 	// RecoveryDuration is the time after any other pause by which the earlier leases and estimates have been replaced.
 	RecoveryDuration time.Duration
 }

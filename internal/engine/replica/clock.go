@@ -70,7 +70,7 @@ func (e *Engine) recordClockExchange(p *peer, rank uint64, exchange clock.Exchan
 		return // The peer may no longer be a voter.
 	}
 	e.clock.quorum.RecordExchange(p.id, exchange, e.clock.reading.ResumedAt)
-	// A new stream cannot detect a clock pause, so recompute the quorum estimate before accepting its grants.
+	// The first stream to a process cannot detect a clock pause, so recompute the quorum estimate before accepting its grants.
 	if !e.clock.expiryTime.IsBounded() || p.holderStream.state.IsFirstMessage() {
 		e.updateQuorumEstimate()
 	}

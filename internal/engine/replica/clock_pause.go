@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,7 @@ func (e *Engine) getRunningTime() clock.Instant { return e.clock.now.Add(-e.cloc
 func (e *Engine) recordResume(next *clock.Reading) {
 	if e.clock.now != 0 && next.ResumedAt > e.clock.reading.ResumedAt {
 		e.clock.pause.suspendedTime += next.ResumedAt.Sub(e.clock.now)
+		e.expireQueuedProposals()
 		e.counters.ClockPauseCount++
 	}
 	next.ResumedAt = max(next.ResumedAt, e.clock.pause.detectedAt)
@@ -41,18 +43,58 @@ func (e *Engine) detectPause(p *peer, reply message.LeaseReply) {
 		e.holder.DiscardGrants(&voter.replyTimes, e.clock.now)
 	}
 	e.updateQuorumEstimate()
+	e.expireQueuedProposals()
 	e.clock.pause.handledAt.Store(int64(e.clock.now))
 	e.counters.ClockPauseCount++
 	e.logger.Warn("a voter's elapsed time has advanced further than this node's: the machine was paused with its clocks, "+
 		"and reads since then may have been stale", "voter", e.getNodeName(p.id))
 }
 
-// GetPauseDetectionTime returns a time from before which no engine has a lease or a clock estimate, because each has detected a
-// pause. It is zero if one has not.
-func (s EngineSet) GetPauseDetectionTime() clock.Instant {
-	detectedAt := clock.Never
-	for _, e := range s {
-		detectedAt = min(detectedAt, clock.Instant(e.clock.pause.handledAt.Load()))
+// maxDetectorAge limits the pause that drift could hide from the detector of an earlier stream to 120 ms.
+const maxDetectorAge = time.Minute
+
+// awaitPauseCheck reports whether a peer's next reply may still reveal a pause before since. It then asks those in this site at once.
+func (e *Engine) awaitPauseCheck(since clock.Instant) (isPending bool) {
+	canDetectPause := func(p *peer) bool { return p != e.self && p.isResponsive() && p.hasCurrentReference() }
+	if slices.ContainsFunc(e.peerList, func(p *peer) bool { return canDetectPause(p) && p.EchoAt >= since }) {
+		return false
 	}
-	return detectedAt
+	for _, p := range e.peerList {
+		if canDetectPause(p) {
+			if isPending = true; e.isSameSitePeer(p) {
+				p.holderStream.needsRenewal = true
+				e.requestFlush()
+			}
+		}
+	}
+	return isPending
+}
+
+// mayPrecedeResume reports whether a pause of unknown length may have outlasted the write's deadline (rule R5). A client's
+// write can have waited for the engine since its timeout began.
+func (op *operation) mayPrecedeResume() bool {
+	resumedAt := op.replica.engine.clock.reading.ResumedAt
+	return op.arrivedAt <= resumedAt || resumedAt != 0 && op.hop == message.FromClient && op.deadline <= resumedAt.Add(clientTimeout)
+}
+
+// expireQueuedProposals follows a resume, for the same reason.
+func (e *Engine) expireQueuedProposals() {
+	for _, r := range e.replicaList {
+		if r.voter != nil {
+			for _, p := range r.voter.proposals {
+				p.acceptDeadline = min(p.acceptDeadline, e.clock.now)
+			}
+		}
+	}
+}
+
+// GetPauseDetectionTimes returns the earliest and the latest of the times at which each engine last detected a pause, which
+// are zero without one. No engine has a lease or a clock estimate from before the earliest.
+func (s EngineSet) GetPauseDetectionTimes() (earliest, latest clock.Instant) {
+	earliest = clock.Never
+	for _, e := range s {
+		detectedAt := clock.Instant(e.clock.pause.handledAt.Load())
+		earliest, latest = min(earliest, detectedAt), max(latest, detectedAt)
+	}
+	return earliest, latest
 }

@@ -20,6 +20,10 @@ type clockReference struct {
 	process rangelog.ProcessID
 	// The peer's time was at least sentAt when that of this node was receivedAt.
 	sentAt, receivedAt clock.Instant
+	// pauseDetector is that of the stream. The next stream to the same process continues it, since a long pause ends a stream.
+	pauseDetector *clock.PauseDetector
+	// uncheckedSince is the time of a sample that could follow an undetected pause of this machine, or zero.
+	uncheckedSince clock.Instant
 }
 
 func (e *Engine) recordClockReference(p *peer, reply message.LeaseReply) {
@@ -27,16 +31,25 @@ func (e *Engine) recordClockReference(p *peer, reply message.LeaseReply) {
 		return
 	}
 	if reply.Sequence == 1 {
-		p.reference.token, p.reference.process = reply.Token, reply.Process
+		if p.reference.pauseDetector != nil && p.reference.process == reply.Process && e.getRunningTime().Sub(p.reference.receivedAt) < maxDetectorAge {
+			p.holderStream.pauseDetector = *p.reference.pauseDetector
+		} else {
+			p.reference.uncheckedSince = e.clock.now
+		}
+		p.reference.token, p.reference.process, p.reference.pauseDetector = reply.Token, reply.Process, &p.holderStream.pauseDetector
 	}
 	if p.reference.token == reply.Token {
 		p.reference.sentAt, p.reference.receivedAt = reply.SentAt, e.getRunningTime()
+		if p.reference.uncheckedSince != 0 && !e.awaitPauseCheck(p.reference.uncheckedSince) {
+			p.reference.uncheckedSince = 0
+		}
 	}
 }
 
-// hasCurrentReference is false until the peer answers on the current stream, since it may have restarted.
+// hasCurrentReference is false until the peer answers on the current stream, since it may have restarted, and while
+// that sample could hide a pause.
 func (p *peer) hasCurrentReference() bool {
-	return p.holderStream != nil && p.holderStream.state.GetToken() == p.reference.token
+	return p.holderStream != nil && p.holderStream.state.GetToken() == p.reference.token && p.reference.uncheckedSince == 0
 }
 
 // encodeDeadline returns a time of target's clock that is no later than deadline. Zero means none.
@@ -76,6 +89,9 @@ func (op *operation) issueDeadline(maxDuration time.Duration) clock.Instant {
 		return 0
 	}
 	e := op.replica.engine
+	if op.mayPrecedeResume() {
+		op.acceptDeadline = min(op.acceptDeadline, e.clock.now)
+	}
 	duration := min(min(op.acceptDeadline, op.deadline).Sub(e.clock.now), maxDuration)
 	op.copiesExpireAt = max(op.copiesExpireAt, e.getRunningTime().Add(duration))
 	return e.clock.now.Add(duration)

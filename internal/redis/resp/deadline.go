@@ -34,8 +34,10 @@ func (c *connection) handleClientDeadline(arguments [][]byte) error {
 		return err
 	}
 	c.pipeline.clientDeadline = clock.Instant(deadline)
+	now := c.server.backend.ReadElapsedTime()
+	c.pipeline.firstDeadlineSample.CompareAndSwap(0, int64(now))
 	c.appendArrayHeader(2)
-	c.output = command.AppendInteger(c.output, time.Duration(c.server.backend.ReadElapsedTime()).Milliseconds())
+	c.output = command.AppendInteger(c.output, time.Duration(now).Milliseconds())
 	c.appendInteger(1)
 	return nil
 }
@@ -47,6 +49,8 @@ type commandDeadline struct {
 	startBy time.Time
 	// acceptBy is the Request.Deadline of a write, and precedes answerAt. clientDeadline is that of the client, or clock.Never.
 	acceptBy, clientDeadline clock.Instant
+	// sampledAt is the earliest reading of the clock that acceptBy depends on.
+	sampledAt clock.Instant
 }
 
 func (d commandDeadline) canStartWrite() bool { return time.Until(d.startBy) > 0 }
@@ -87,5 +91,6 @@ func (c *connection) computeDeadline(isWrite bool) commandDeadline {
 	}
 	now := c.server.backend.ReadElapsedTime() // A pause before the next reading makes the deadline earlier.
 	d.acceptBy = min(max(now.Add(time.Until(d.answerAt)-deadlineMargin), 1), d.clientDeadline)
+	d.sampledAt = cmp.Or(clock.Instant(c.pipeline.firstDeadlineSample.Load()), now)
 	return d
 }

@@ -86,6 +86,8 @@ type pipeline struct {
 	clockBound atomic.Int64
 	// clientDeadline is set by CLIENT DEADLINE, or zero. It belongs to the connection's goroutine.
 	clientDeadline clock.Instant
+	// firstDeadlineSample is the clock.Instant in the first reply to CLIENT DEADLINE, or zero.
+	firstDeadlineSample atomic.Int64
 }
 
 // stopInput makes the connection's goroutine stop reading.

@@ -179,6 +179,7 @@ func (s *Server) Serve(listener net.Listener, kind ClientKind) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go s.inputMonitor.SampleSockets(ctx)
+	go s.closeConnectionsAfterPauses(ctx)
 	for {
 		socket, err := listener.Accept()
 		switch {

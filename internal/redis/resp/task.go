@@ -103,7 +103,7 @@ func (p *pipeline) submitTask(t *task, request *command.Request) {
 			request.ExtraTimeout = bulkExtraTimeout
 		}
 		if !request.IsReadOnly {
-			request.Deadline = t.getDeadline().acceptBy
+			request.Deadline = p.server.getAcceptDeadline(t.getDeadline())
 		}
 	}
 	if request.IsReadOnly {

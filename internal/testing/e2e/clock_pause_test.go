@@ -1,6 +1,9 @@
 package e2e
 
 import (
+	"fmt"
+	"io"
+	"net"
 	"testing"
 	"time"
 
@@ -9,6 +12,7 @@ import (
 
 	"github.com/leasekv/leasekv/client"
 	"github.com/leasekv/leasekv/internal/dev/devcluster"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // startPausableCluster gives d-0 clocks that stop while it is paused, and lets it read the value "old" of the key "freeze".
@@ -76,4 +80,32 @@ func TestProxyReadsNoStaleValueAfterMachinePause(t *testing.T) {
 	})
 	require.Equal(t, "new", value)
 	require.NotEqual(t, "old", <-orderedValue)
+}
+
+// A paused guest receives no packets, so the client's kernel delivers a write only some time after the resume.
+func TestClientDeadlineDoesNotOutlastMachinePause(t *testing.T) {
+	const timeout = 3 * time.Second
+	cluster, ctx := startPausableCluster(t), t.Context()
+	socket, err := net.Dial("tcp", connectToNode(t, cluster, "d-0").Options().Addr)
+	require.NoError(t, err)
+	defer func() { _ = socket.Close() }()
+	_, err = io.WriteString(socket, "CLIENT DEADLINE 1\r\n")
+	require.NoError(t, err)
+	var sample protocol.Reply
+	require.NoError(t, (&protocol.Reader{Source: socket}).ReadReply(&sample))
+
+	require.NoError(t, cluster.PauseNode(ctx, "d-0"))
+	time.Sleep(timeout)
+	voter := connectToNode(t, cluster, "a-0")
+	setValue(t, voter, "freeze", "new")
+	require.NoError(t, cluster.ResumeNode(ctx, "d-0"))
+	time.Sleep(timeout / 3)
+	_, _ = fmt.Fprintf(socket, "CLIENT DEADLINE %d\r\nSET freeze late\r\nQUIT\r\n", sample.Elements[0].Integer+timeout.Milliseconds())
+	_, _ = io.ReadAll(socket) // The node may have closed the connection.
+	require.Equal(t, "new", voter.Get(ctx, "freeze").Val())
+
+	writer, err := client.Connect(ctx, client.Options{ConfigPath: cluster.GetConfigPath(), Site: "d"})
+	require.NoError(t, err)
+	defer writer.Close()
+	require.NoError(t, writer.Set(ctx, "freeze", nil, 0))
 }
