@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
@@ -57,15 +59,20 @@ func (c *Client) GetMany(ctx context.Context, keys ...string) ([][]byte, error) 
 	return values, nil
 }
 
-func (c *Client) getBySlot(ctx context.Context, keys []string) ([][]byte, error) {
+// splitBySlot returns one command for each slot of keys.
+func splitBySlot(kind commandKind, name string, keys []string) (commands []Command) {
 	keysBySlot := make(map[topology.Slot][]string)
 	for _, key := range keys {
 		keysBySlot[hashSlot(key)] = append(keysBySlot[hashSlot(key)], key)
 	}
-	var commands []Command
 	for _, slotKeys := range keysBySlot {
-		commands = append(commands, newKeysCommand(kindRead, "MGET", slotKeys))
+		commands = append(commands, newKeysCommand(kind, name, slotKeys))
 	}
+	return commands
+}
+
+func (c *Client) getBySlot(ctx context.Context, keys []string) ([][]byte, error) {
+	commands := splitBySlot(kindRead, "MGET", keys)
 	results, _ := c.RunPipeline(ctx, commands...) // The results have the errors.
 	valuesByKey := make(map[string][]byte, len(keys))
 	for commandIndex, result := range results {
@@ -119,7 +126,25 @@ func (c *Client) CompareAndDelete(ctx context.Context, key string, expected []by
 // Delete deletes keys, and returns how many existed. It is atomic, and is resent, only if they have one hash tag.
 func (c *Client) Delete(ctx context.Context, keys ...string) (deletedCount int, err error) {
 	result, err := c.RunCommand(ctx, NewDelete(keys...))
+	if cause, _ := errors.AsType[ServerError](err); strings.Contains(string(cause), "require_once") && !isOneSlot(keys) {
+		return c.deleteBySlot(ctx, keys)
+	}
 	return int(result.Integer), err
+}
+
+// deleteBySlot sends commands that ONCE accepts.
+func (c *Client) deleteBySlot(ctx context.Context, keys []string) (deletedCount int, err error) {
+	results, err := c.RunPipeline(ctx, splitBySlot(kindWrite, "DEL", keys)...)
+	mayHaveEffect := false
+	for _, result := range results {
+		deletedCount, mayHaveEffect = deletedCount+int(result.Integer), mayHaveEffect || !errors.Is(result.Err, ErrRefused)
+	}
+	if !mayHaveEffect {
+		return 0, results[0].Err
+	} else if err != nil {
+		return deletedCount, fmt.Errorf("%w: %w", ErrUncertain, err)
+	}
+	return deletedCount, nil
 }
 
 // Increment adds amount to the decimal integer in key, which starts at 0.

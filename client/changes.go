@@ -52,7 +52,9 @@ const cursorSaveInterval = time.Second
 
 // GetCursor returns a position that follows every write that was visible before the call, and precedes every write that
 // starts after it.
-func (c *Client) GetCursor(ctx context.Context) (Cursor, error) {
+func (c *Client) GetCursor(ctx context.Context) (_ Cursor, err error) {
+	ctx, finishCall := c.bindToClose(ctx)
+	defer func() { err = finishCall(err) }()
 	stream, err := c.connectChangeStream(ctx)
 	if err != nil {
 		return nil, err
@@ -67,7 +69,9 @@ func (c *Client) GetCursor(ctx context.Context) (Cursor, error) {
 
 // FollowChanges delivers every write after cursor of the keys that the user may read, until ctx ends or an error occurs.
 // It connects to the nodes' admin ports, and continues at other nodes after a failure.
-func (c *Client) FollowChanges(ctx context.Context, cursor Cursor, consumer ChangeConsumer) error {
+func (c *Client) FollowChanges(ctx context.Context, cursor Cursor, consumer ChangeConsumer) (err error) {
+	ctx, finishCall := c.bindToClose(ctx)
+	defer func() { err = finishCall(err) }()
 	start := new(changestream.Cursor)
 	if err := json.Unmarshal(cursor, start); err != nil {
 		return fmt.Errorf("decode the cursor, expected one from GetCursor or SaveCursor: %w", err)
@@ -102,6 +106,22 @@ func (c *Client) FollowChanges(ctx context.Context, cursor Cursor, consumer Chan
 			return consumer.SaveCursor(encoded)
 		},
 	})
+}
+
+// bindToClose returns a context that Close also cancels. finishCall releases it, and reports that cause.
+func (c *Client) bindToClose(parent context.Context) (_ context.Context, finishCall func(error) error) {
+	ctx, cancel := context.WithCancelCause(parent)
+	stop := context.AfterFunc(c.router.GetContext(), func() { cancel(ErrClosed) })
+	if c.router.GetContext().Err() != nil {
+		cancel(ErrClosed)
+	}
+	return ctx, func(err error) error {
+		stop()
+		if cancel(nil); err != nil && errors.Is(context.Cause(ctx), ErrClosed) {
+			return fmt.Errorf("%w: %w", ErrClosed, err)
+		}
+		return err
+	}
 }
 
 // convertChanges copies changes, without those of the ID keys that clients create.

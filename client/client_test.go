@@ -200,3 +200,30 @@ func TestChangeStreamResumesFromASavedCursor(t *testing.T) {
 		require.Equal(t, []any{key, [][]byte{[]byte("1"), nil}[index], "app"}, []any{changes[0].Key, changes[0].Value, changes[0].UserName})
 	}
 }
+
+func TestCloseEndsTheChangeStream(t *testing.T) {
+	t.Parallel()
+	c, key := connectClient(t, client.Options{}), createPrefix()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	cursor := getValue(c.GetCursor(ctx))
+	require.NoError(t, c.Set(ctx, key, nil, 0))
+	require.ErrorIs(t, c.FollowChanges(ctx, cursor, client.ChangeConsumer{
+		Pattern: key, HandleChanges: func([]client.Change) error { c.Close(); return nil },
+	}), client.ErrClosed)
+	require.NoError(t, ctx.Err())
+	_, err := c.GetCursor(ctx)
+	require.ErrorIs(t, err, client.ErrClosed)
+}
+
+func TestUserWithRequireOnceDeletesKeysOfSeveralHashTags(t *testing.T) {
+	writer, keys := connectClient(t, client.Options{}), []string{"own:" + createPrefix(), "own:" + createPrefix(), "own:" + createPrefix()}
+	for _, key := range keys {
+		require.NoError(t, writer.Set(t.Context(), key, nil, 0))
+	}
+	c := connectNewUser(t, "--role read-write --keys own:* --set require_once")
+	require.Equal(t, 2, getValue(c.Delete(t.Context(), keys[0], keys[1], keys[0])))
+	_, err := c.Delete(t.Context(), keys[2], createPrefix())
+	require.Error(t, err)
+	require.Equal(t, getValue(c.Get(t.Context(), keys[2])) != nil, errors.Is(err, client.ErrRefused), err)
+}
