@@ -58,6 +58,8 @@ type Router struct {
 	surveyErr  error
 	cluster    atomic.Pointer[topology.Cluster]
 	identities identityList
+	// firstAddressSite names the site of Options.Addresses[0], once that has answered.
+	firstAddressSite atomic.Pointer[string]
 	// usesUnmeasuredSites ranks the sites that have never answered last, instead of omitting them.
 	usesUnmeasuredSites bool
 
@@ -126,6 +128,9 @@ func (r *Router) WaitForSurvey(ctx context.Context) {
 	case <-ctx.Done():
 	}
 }
+
+// GetContext returns a context that Close cancels.
+func (r *Router) GetContext() context.Context { return r.ctx }
 
 // GetCluster returns the last membership that a node has reported, or nil.
 func (r *Router) GetCluster() *topology.Cluster { return r.cluster.Load() }

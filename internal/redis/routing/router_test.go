@@ -89,3 +89,13 @@ func TestNodeOrder(t *testing.T) {
 	primary.isDown.Store(true)
 	requireOrder("a-1", "b-0", "a-2", "a-0")
 }
+
+func TestSiteOfTheFirstAddressIsHomeUnlessAnotherIsMuchNearer(t *testing.T) {
+	router, recordRoundTrip := newUnconnectedRouter(routingtest.StartCluster(t, nil, "a-0", "b-0"))
+	recordRoundTrip("a", 1)
+	router.firstAddressSite.Store(new("b"))
+	recordRoundTrip("b", 30)
+	require.Equal(t, "a", router.getSites()[0].name)
+	recordRoundTrip("b", 2)
+	require.Equal(t, "b", router.getSites()[0].name)
+}

@@ -98,6 +98,9 @@ func (s *survey) queryNode(n *Node) (isAnswered bool) {
 	var probe nodeProbe
 	defer probe.closeConnection()
 	routes, roundTrip, err := probe.queryRoutes(s.router, n)
+	if err == nil && slices.Index(s.router.options.Addresses, n.address) == 0 {
+		s.router.firstAddressSite.Store(&routes.Site)
+	}
 	if err == nil && !s.router.recordAnswer(routes, roundTrip) {
 		err = errors.New("the node's site holds no data")
 	}
@@ -203,10 +206,12 @@ func (r *Router) rankSites() {
 		return
 	}
 	home, previous := sites[0], r.rankedSites.Load()
+	isNear := func(s *site) bool { return s.getRoundTrip() < 2*sites[0].getRoundTrip()+minRoundTripGain }
 	if r.options.Site != "" {
 		home = r.sitesByName[r.options.Site]
-	} else if previous != nil && r.sitesByName[(*previous)[0].name] == (*previous)[0] &&
-		(*previous)[0].getRoundTrip() < 2*home.getRoundTrip()+minRoundTripGain {
+	} else if name := r.firstAddressSite.Load(); name != nil && slices.Contains(sites, r.sitesByName[*name]) && isNear(r.sitesByName[*name]) {
+		home = r.sitesByName[*name]
+	} else if previous != nil && r.sitesByName[(*previous)[0].name] == (*previous)[0] && isNear((*previous)[0]) {
 		home = (*previous)[0]
 	}
 	if home == nil {
