@@ -55,7 +55,7 @@ const maxDetectorAge = time.Minute
 
 // awaitPauseCheck reports whether a peer's next reply may still reveal a pause before since. It then asks those in this site at once.
 func (e *Engine) awaitPauseCheck(since clock.Instant) (isPending bool) {
-	canDetectPause := func(p *peer) bool { return p != e.self && p.hasCurrentReference() }
+	canDetectPause := func(p *peer) bool { return p != e.self && p.isResponsive() && p.hasCurrentReference() }
 	if slices.ContainsFunc(e.peerList, func(p *peer) bool { return canDetectPause(p) && p.EchoAt >= since }) {
 		return false
 	}

@@ -13,15 +13,7 @@ var pausedWriteScenarios = []scenario{
 	{"paused-write-is-not-resent", 3, 1, useScheduledWrites, func(s *simulation) { s.runPausedWrite(4, 5*time.Second) }},
 	{"paused-write-outlasts-lease-streams", 3, 1, useScheduledWrites, func(s *simulation) { s.runPausedWrite(4, 15*time.Second) }},
 	{"paused-write-at-leader", 3, 1, useScheduledWrites, func(s *simulation) { s.runPausedWrite(1, 15*time.Second) }},
-	{"paused-write-is-not-forwarded", 3, 1, useNeighborsAndScheduledWrites, func(s *simulation) {
-		holder, forwarder := s.findHolderAndForwarder()
-		s.restartWithSourceError(forwarder, 0) // It then has no sample of the holder's clock.
-		s.runFor(s.leasePeriod)
-		s.addLinkFault(6*time.Second, linkFault{isStalled: true, isAffected: func(from, to *node, _ transport.Channel) bool {
-			return to.id == forwarder && from.id != holder // Nothing reveals the pause at first.
-		}})
-		s.runPausedWrite(forwarder, 5*time.Second)
-	}},
+	{"paused-write-is-not-forwarded", 3, 1, useNeighborsAndScheduledWrites, func(s *simulation) { s.runPausedForward(100 * time.Millisecond) }},
 }
 
 // runPausedWrite requires that a write whose first copy is lost does not overwrite one that starts after its timeout.
@@ -37,4 +29,15 @@ func (s *simulation) runPausedWrite(origin topology.NodeID, duration time.Durati
 	})
 	s.runFor(answerTimeout)
 	s.requireReply(s.startTemplate(2, "GET key"), model.FormatValue(model.Record{Exists: true, Value: later.id}))
+}
+
+// runPausedForward lets only the holder reach the forwarder until silenceDuration after its resume.
+func (s *simulation) runPausedForward(silenceDuration time.Duration) {
+	holder, forwarder := s.findHolderAndForwarder()
+	s.restartWithSourceError(forwarder, 0) // It then has no sample of the holder's clock.
+	s.runFor(s.leasePeriod)
+	s.addLinkFault(5*time.Second+silenceDuration, linkFault{isStalled: true, isAffected: func(from, to *node, _ transport.Channel) bool {
+		return to.id == forwarder && from.id != holder
+	}})
+	s.runPausedWrite(forwarder, 5*time.Second)
 }
