@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -126,7 +127,10 @@ func (s *session) readCommands() {
 	input := newInputBuffer(s.proxy)
 	defer input.replaceData(nil)
 	for !s.isClosing && !s.isInputStopped {
-		s.mutex.Unlock()
+		isPipelining := len(s.calls.elements) > 1 || cap(input.data) > idleInputSize
+		if s.mutex.Unlock(); isPipelining {
+			runtime.Gosched() // Its reads may never block, and would delay the other sessions.
+		}
 		startedAt := time.Now()
 		size, err := s.client.Read(input.data[len(input.data):cap(input.data)])
 		s.mutex.Lock()
@@ -269,6 +273,9 @@ func (s *session) answerRequest(r request, reply []byte) {
 		if s.lastKeyRequest.call == first {
 			s.lastKeyRequest = request{}
 		}
+		if r.payload != nil && len(s.calls.elements) == 0 { // Local replies come in bursts, which the sender combines.
+			reply = s.sendDirectly(reply)
+		}
 		s.addMemoryUsage(len(reply) - first.memorySize)
 		s.unsentSize += len(reply)
 		s.output.enqueueBytes(reply)
@@ -278,6 +285,16 @@ func (s *session) answerRequest(r request, reply []byte) {
 		s.releaseIdleMemory()
 	}
 	s.progress.Signal()
+}
+
+// sendDirectly saves the wake-up of the sender's goroutine where it can. A write with TLS could block.
+func (s *session) sendDirectly(reply []byte) (unsent []byte) {
+	socket, isPlain := s.client.(*rawSocket)
+	if !isPlain || s.unsentSize > 0 || len(reply) == 0 || len(reply) > readBufferSize {
+		return reply
+	}
+	defer s.abandonment.RecordReply()
+	return socket.writeWithoutBlocking(reply)
 }
 
 // writeReplies takes the mutex.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"runtime"
 	"syscall"
 	"time"
 
@@ -14,20 +13,21 @@ import (
 // rawSocket makes its own system calls, and reports those that read to arrivals.
 type rawSocket struct {
 	*net.TCPConn
+	raw      syscall.RawConn
 	arrivals *resp.ArrivalTracker
 }
 
-func wrapSocket(connection net.Conn, arrivals *resp.ArrivalTracker) net.Conn {
-	return rawSocket{connection.(*net.TCPConn), arrivals}
+func wrapSocket(connection net.Conn, arrivals *resp.ArrivalTracker) *rawSocket {
+	socket := connection.(*net.TCPConn)
+	raw, _ := socket.SyscallConn() // It fails only for a nil connection.
+	return &rawSocket{socket, raw, arrivals}
 }
 
-func (s rawSocket) Read(buffer []byte) (size int, err error) {
-	connection, err := s.SyscallConn()
-	if err != nil || len(buffer) == 0 {
-		return 0, err
+func (s *rawSocket) Read(buffer []byte) (size int, err error) {
+	if len(buffer) == 0 {
+		return 0, nil
 	}
-	runtime.Gosched() // The caller has just queued bytes for a sender, and this read probably finds nothing.
-	if pollError := connection.Read(func(descriptor uintptr) (isDone bool) {
+	if pollError := s.raw.Read(func(descriptor uintptr) (isDone bool) {
 		size, err = s.receiveAndTrack(descriptor, buffer)
 		return !errors.Is(err, syscall.EAGAIN)
 	}); pollError != nil {
@@ -39,7 +39,7 @@ func (s rawSocket) Read(buffer []byte) (size int, err error) {
 	return size, err
 }
 
-func (s rawSocket) receiveAndTrack(descriptor uintptr, buffer []byte) (int, error) {
+func (s *rawSocket) receiveAndTrack(descriptor uintptr, buffer []byte) (int, error) {
 	for {
 		startedAt := time.Now()
 		size, err := receiveBytes(descriptor, buffer)
@@ -52,10 +52,9 @@ func (s rawSocket) receiveAndTrack(descriptor uintptr, buffer []byte) (int, erro
 	}
 }
 
-func (s rawSocket) Write(data []byte) (sentSize int, err error) {
-	connection, err := s.SyscallConn()
+func (s *rawSocket) Write(data []byte) (sentSize int, err error) {
 	for size := 0; sentSize < len(data) && err == nil; sentSize += size {
-		if pollError := connection.Write(func(descriptor uintptr) (isDone bool) {
+		if pollError := s.raw.Write(func(descriptor uintptr) (isDone bool) {
 			size, err = sendBytes(descriptor, data[sentSize:])
 			return !errors.Is(err, syscall.EAGAIN)
 		}); pollError != nil {
@@ -63,4 +62,13 @@ func (s rawSocket) Write(data []byte) (sentSize int, err error) {
 		}
 	}
 	return sentSize, err
+}
+
+// writeWithoutBlocking returns the bytes that it has not sent. It leaves an error for the next Write to report.
+func (s *rawSocket) writeWithoutBlocking(data []byte) (unsent []byte) {
+	_ = s.raw.Control(func(descriptor uintptr) {
+		size, _ := sendBytes(descriptor, data)
+		data = data[size:]
+	})
+	return data
 }
