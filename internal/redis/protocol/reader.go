@@ -13,6 +13,8 @@ const (
 	maxEncodedReplySize = 2 * MaxReplySize
 	maxLineLength       = 16 << 10
 	minReadSize         = 16 << 10
+	// MaxBorrowedReplySize is the largest reply that ReadBorrowedReply does not copy.
+	MaxBorrowedReplySize = 16 << 10
 	// maxRetainedBufferSize bounds the memory of an idle Reader.
 	maxRetainedBufferSize = 128 << 10
 )
@@ -42,11 +44,26 @@ func (r *Reader) ReadReply(reply *Reply) error {
 
 // ReadEncodedReply returns the bytes of the next reply, which belong to the caller.
 func (r *Reader) ReadEncodedReply() ([]byte, error) {
+	encoded, err := r.ReadBorrowedReply()
+	return RetainReply(encoded), err
+}
+
+// ReadBorrowedReply is ReadEncodedReply, except that a reply of up to MaxBorrowedReplySize bytes is valid only until the
+// next call.
+func (r *Reader) ReadBorrowedReply() ([]byte, error) {
 	encoded, err := r.readFrame()
-	if len(encoded) > maxRetainedBufferSize { // readFrame has given up its buffer.
+	if len(encoded) <= MaxBorrowedReplySize || len(encoded) > maxRetainedBufferSize { // readFrame has given up a large buffer.
 		return encoded, err
 	}
 	return bytes.Clone(encoded), err
+}
+
+// RetainReply returns a result of ReadBorrowedReply in memory that belongs to the caller.
+func RetainReply(reply []byte) []byte {
+	if len(reply) <= MaxBorrowedReplySize {
+		return bytes.Clone(reply)
+	}
+	return reply
 }
 
 // GetUnparsedBytes returns the bytes that were read from Source beyond the last reply.

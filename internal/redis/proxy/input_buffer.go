@@ -3,13 +3,15 @@ package proxy
 import (
 	"slices"
 	"sync"
+
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 const (
 	// idleInputSize holds a usual command, and is all that an idle connection keeps.
 	idleInputSize = 2 << 10
 	// readBufferSize is the input that a connection may have without a charge, and before its login.
-	readBufferSize = 16 << 10
+	readBufferSize = protocol.MaxBorrowedReplySize
 )
 
 // bufferPool has the buffers that connections use only while they have input or output.

@@ -341,3 +341,16 @@ func TestKeyspaceCommandsFollowTheWritesOfTheirPipeline(t *testing.T) {
 func TestExecWithArgumentsEndsTheTransaction(t *testing.T) {
 	startProxy(t, withoutHedging).connectClient("MULTI", "EXEC x", "DISCARD").expectReplies("+OK", "-EXECABORT", "-ERR DISCARD without")
 }
+
+func TestReplyThatWaitsForAnEarlierOneOutlastsTheBufferOfItsLink(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	client := c.connectClient("GET foo", "GET bar", "GET c")
+	blocker := c.nodes[1].expectCommands("GET foo")
+	later := c.nodes[0].expectCommands("GET bar", "GET c")
+	for _, value := range []string{"1", "2"} {
+		later.sendReplies("+" + strings.Repeat(value, 100))
+		c.expectNoCommand()
+	}
+	blocker.sendReplies("+foo")
+	client.expectReplies("+foo", "+"+strings.Repeat("1", 100), "+"+strings.Repeat("2", 100))
+}

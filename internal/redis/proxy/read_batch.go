@@ -96,6 +96,11 @@ func (b *readBatch) HandleReplies(replies [][]byte, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.slots, b.read.Slot)
+	// The only reply of the oldest call is sent or copied at once.
+	oldest := s.calls.elements[0]
+	if isDue := b.read.CommandCount == 1 && b.requests[0].call == oldest && oldest.merge == nil; !isDue && len(replies) == b.read.CommandCount {
+		replies[len(replies)-1] = protocol.RetainReply(replies[len(replies)-1])
+	}
 	unanswered := b.requests
 	for ; len(unanswered) > 0 && len(replies) > unanswered[0].skippedCount; unanswered = unanswered[1:] {
 		count := unanswered[0].skippedCount + 1

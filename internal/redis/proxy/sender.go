@@ -22,7 +22,7 @@ func (s *sender) startSending(write func([]byte)) {
 	s.startGoroutineIfNeeded()
 }
 
-// enqueueBytes may retain data, which must not change.
+// enqueueBytes retains data if it exceeds readBufferSize. It then must not change.
 func (s *sender) enqueueBytes(data []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

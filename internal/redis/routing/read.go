@@ -213,7 +213,7 @@ func (read *Read) deliverResult() {
 	}
 	var replies []byte
 	if len(read.replies) == 1 {
-		replies = read.replies[0]
+		replies = protocol.RetainReply(read.replies[0])
 	} else {
 		replies = slices.Concat(read.replies...)
 	}

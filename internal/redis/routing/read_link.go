@@ -89,12 +89,12 @@ func (l *readLink) receiveReplies() error {
 				refusal = slices.Concat([]byte("-"), clockReply.Data)
 			}
 		}
-		reply, err := l.connection.reader.ReadEncodedReply()
+		reply, err := l.connection.reader.ReadBorrowedReply()
 		if err != nil {
 			return err
 		}
 		if refusal == nil && protocol.ClassifyReply(reply).IsTransient() {
-			refusal = reply
+			refusal = protocol.RetainReply(reply)
 		}
 		if isAttemptStart, err = l.addReply(reply, refusal); err != nil {
 			return err
@@ -144,6 +144,9 @@ func (l *readLink) retainReply(read *Read, reply []byte) {
 			return
 		}
 		l.reservedSize += len(reply)
+	}
+	if l.replyCount < read.CommandCount-1 { // This goroutine delivers the last reply before its next read.
+		reply = protocol.RetainReply(reply)
 	}
 	if l.replies = append(l.replies, reply); l.replyCount == 0 && read.CommandCount > 1 {
 		read.partialLinks = append(read.partialLinks, l)

@@ -22,7 +22,8 @@ type Relay interface {
 	ReleaseReplies(size int)
 	// GetTransferTimeout returns how long the Read outlasts a large reply on its link, even beyond its Deadline.
 	GetTransferTimeout() time.Duration
-	// HandleReplies replaces Read.HandleResult. It takes over the reservations of replies.
+	// HandleReplies replaces Read.HandleResult. It takes over the reservations of replies. The reply to the last
+	// command outlasts the call only through protocol.RetainReply.
 	HandleReplies(replies [][]byte, err error)
 }
 
