@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -15,6 +16,9 @@ import (
 	"github.com/leasekv/leasekv/internal/redis/routing"
 )
 
+// defaultProxyThreadCount serves 25,000 checks a second (journal/proxy-routing.md).
+const defaultProxyThreadCount = 4
+
 type proxyCommand struct {
 	ConfigPath      string        `name:"config" default:"cluster.toml" help:"Configuration of the cluster. Of the credentials, only ca.crt and ca.crl are needed."`
 	Site            string        `required:"" placeholder:"SITE" help:"Site whose nodes answer."`
@@ -22,7 +26,7 @@ type proxyCommand struct {
 	FallbackSites   []string      `name:"fallback" xor:"fallback" placeholder:"SITE" help:"Sites that answer when --site cannot, in order (default: the two nearest)."`
 	HasNoFallback   bool          `name:"no-fallback" xor:"fallback" help:"Never connect to another site."`
 	HedgeDelay      time.Duration `placeholder:"DURATION" help:"Age at which a read is also sent to the site's other copy (default: twice the usual latency)."`
-	ThreadCount     int           `name:"threads" default:"1" help:"CPUs to use. One adds the least latency; raise it if that one is over half busy."`
+	ThreadCount     int           `name:"threads" placeholder:"N" help:"CPUs to use (default: up to 4). One uses the least CPU time for each command."`
 	CertificatePath string        `name:"tls-cert" and:"tls" placeholder:"FILE" help:"Certificate with which to serve TLS on --listen."`
 	KeyPath         string        `name:"tls-key" and:"tls" placeholder:"FILE" help:"Key of --tls-cert."`
 	IsInsecure      bool          `name:"insecure" help:"Allow a --listen address other than loopback without TLS or without users."`
@@ -45,7 +49,7 @@ func (c *proxyCommand) Run(ctx context.Context, output io.Writer) error {
 	if isSecured := c.CertificatePath != "" && options.GetTLSConfig != nil; !isSecured && !c.IsInsecure && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		return fmt.Errorf("--listen %q is not loopback, which needs --tls-cert and a cluster with users; pass --insecure on a trusted network", c.ListenAddress)
 	}
-	runtime.GOMAXPROCS(c.ThreadCount)
+	runtime.GOMAXPROCS(cmp.Or(c.ThreadCount, min(runtime.GOMAXPROCS(0), defaultProxyThreadCount)))
 	fmt.Fprintf(output, "ready: site %s at %s\n", c.Site, listener.Addr())
 	return server.Serve(ctx, listener)
 }
@@ -60,7 +64,7 @@ func (c *proxyCommand) buildOptions() (options proxy.Options, err error) {
 	if c.HedgeDelay < 0 || c.HedgeDelay > time.Second {
 		return options, fmt.Errorf("--hedge-delay is %v, expected a duration from 0 to 1s", c.HedgeDelay)
 	}
-	if c.ThreadCount < 1 || c.ThreadCount > runtime.NumCPU() {
+	if c.ThreadCount < 0 || c.ThreadCount > runtime.NumCPU() {
 		return options, fmt.Errorf("--threads is %d, expected 1 to %d, the number of CPUs", c.ThreadCount, runtime.NumCPU())
 	}
 	configuration, err := config.Load(c.ConfigPath)
