@@ -54,7 +54,11 @@ func TestMemoryOfAnIdleConnectionIsBounded(t *testing.T) {
 				require.NoError(t, client.connection.Close())
 			}
 			require.Eventually(t, func() bool { return c.proxy.sessionCount.Load() == 0 }, testTimeout, time.Millisecond)
-			require.Less(t, (openSize-measureLiveMemory())/connectionCount, int64(maxIdleSize))
+			idleSize := (openSize - measureLiveMemory()) / connectionCount
+			if input.incompleteCommand != "" {
+				idleSize -= readBufferSize
+			}
+			require.Less(t, idleSize, int64(maxIdleSize))
 		})
 	}
 }

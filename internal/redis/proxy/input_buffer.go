@@ -1,18 +1,15 @@
 package proxy
 
 import (
+	"net"
 	"slices"
 	"sync"
 
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
-const (
-	// idleInputSize holds a usual command, and is all that an idle connection keeps.
-	idleInputSize = 2 << 10
-	// readBufferSize is the input that a connection may have without a charge, and before its login.
-	readBufferSize = protocol.MaxBorrowedReplySize
-)
+// readBufferSize is the input that a connection may have without a charge, and before its login.
+const readBufferSize = protocol.MaxBorrowedReplySize
 
 // bufferPool has the buffers that connections use only while they have input or output.
 var bufferPool = sync.Pool{New: func() any { return new([readBufferSize]byte) }}
@@ -32,23 +29,37 @@ type inputBuffer struct {
 	data  []byte
 	// chargedSize is the part of the proxy's memory usage that stands for data.
 	chargedSize int
-	idleData    []byte
 }
 
-func newInputBuffer(p *Proxy) inputBuffer {
-	data := make([]byte, 0, idleInputSize)
-	return inputBuffer{proxy: p, data: data, idleData: data}
+// readFrom appends to data. Without TLS, it holds no empty buffer while it waits.
+func (b *inputBuffer) readFrom(client net.Conn) (size int, err error) {
+	if socket, isPlain := client.(*rawSocket); isPlain {
+		size, err = socket.readInto(b.getFreeSpace, b.releaseIfEmpty)
+	} else {
+		size, err = client.Read(b.getFreeSpace())
+	}
+	b.data = b.data[:len(b.data)+size]
+	return size, err
+}
+
+func (b *inputBuffer) getFreeSpace() []byte {
+	if b.data == nil {
+		b.data = acquireBuffer()
+	}
+	return b.data[len(b.data):cap(b.data)]
+}
+
+func (b *inputBuffer) releaseIfEmpty() {
+	if len(b.data) == 0 {
+		b.replaceData(nil)
+	}
 }
 
 // retainUnparsed reduces data to its suffix unparsed, and makes room for the next read.
 func (b *inputBuffer) retainUnparsed(unparsed []byte) error {
-	switch isFull := len(b.data) == cap(b.data); {
-	case len(unparsed) == 0 && (!isFull || cap(b.data) > readBufferSize):
-		b.replaceData(b.idleData)
-	case cap(b.data) != readBufferSize && len(unparsed) < readBufferSize && (isFull || len(unparsed) >= idleInputSize):
+	switch {
+	case cap(b.data) > readBufferSize && len(unparsed) < readBufferSize:
 		b.replaceData(append(acquireBuffer(), unparsed...))
-	case !isFull && len(unparsed) < idleInputSize:
-		b.replaceData(append(b.idleData, unparsed...))
 	case len(unparsed) == cap(b.data):
 		if err := b.proxy.reserveMemory(len(unparsed), b.chargedSize); err != nil {
 			return err

@@ -354,3 +354,16 @@ func TestReplyThatWaitsForAnEarlierOneOutlastsTheBufferOfItsLink(t *testing.T) {
 	blocker.sendReplies("+foo")
 	client.expectReplies("+foo", "+"+strings.Repeat("1", 100), "+"+strings.Repeat("2", 100))
 }
+
+func TestStoppingProxyAnswersAWholeSegment(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	write := "SET bar " + strings.Repeat("v", readBufferSize/2)
+	client := c.connectClient("GET bar", write)
+	read := c.nodes[0].expectCommands("GET bar")
+	c.stop()
+	c.expectNoCommand()
+	read.sendReplies("+0")
+	client.expectReplies("+0")
+	c.nodes[0].expectCommands(write).sendReplies("+OK")
+	client.expectReplies("+OK")
+}

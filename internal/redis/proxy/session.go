@@ -124,23 +124,23 @@ func (s *session) updateReadDeadline() {
 
 func (s *session) readCommands() {
 	var parser protocol.Parser
-	input := newInputBuffer(s.proxy)
+	input := inputBuffer{proxy: s.proxy}
 	defer input.replaceData(nil)
-	for !s.isClosing && !s.isInputStopped {
-		isPipelining := len(s.calls.elements) > 1 || cap(input.data) > idleInputSize
+	for isBufferFull := false; !s.isClosing && !s.isInputStopped; {
+		isPipelining := len(s.calls.elements) > 1 || isBufferFull
 		if s.mutex.Unlock(); isPipelining {
 			runtime.Gosched() // Its reads may never block, and would delay the other sessions.
 		}
 		startedAt := time.Now()
-		size, err := s.client.Read(input.data[len(input.data):cap(input.data)])
+		size, err := input.readFrom(s.client)
 		s.mutex.Lock()
-		input.data = input.data[:len(input.data)+size]
+		isBufferFull = len(input.data) == cap(input.data)
 		if s.receivedAt.IsZero() {
 			s.abandonment.RecordRead(size, time.Time{})
 		} else {
 			s.abandonment.RecordRead(size, startedAt)
 		}
-		s.startInput(time.Since(startedAt), len(input.data) == cap(input.data))
+		s.startInput(time.Since(startedAt), isBufferFull)
 		unparsed := s.executeCommands(&parser, input.data)
 		s.sendOpenBatches()
 		s.isClosing, s.mayHaveBacklog = s.isClosing || err != nil, s.mayHaveBacklog || len(unparsed) > 0

@@ -27,9 +27,17 @@ func (s *rawSocket) Read(buffer []byte) (size int, err error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
+	return s.readInto(func() []byte { return buffer }, func() {})
+}
+
+// readInto calls getBuffer before each system call, and prepareWait before each wait for input.
+func (s *rawSocket) readInto(getBuffer func() []byte, prepareWait func()) (size int, err error) {
 	if pollError := s.raw.Read(func(descriptor uintptr) (isDone bool) {
-		size, err = s.receiveAndTrack(descriptor, buffer)
-		return !errors.Is(err, syscall.EAGAIN)
+		if size, err = s.receiveAndTrack(descriptor, getBuffer()); !errors.Is(err, syscall.EAGAIN) {
+			return true
+		}
+		prepareWait()
+		return false
 	}); pollError != nil {
 		return 0, pollError
 	}
