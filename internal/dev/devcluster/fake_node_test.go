@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"fmt"
 	"log"
@@ -16,6 +17,7 @@ import (
 	"github.com/leasekv/leasekv/internal/admin"
 	"github.com/leasekv/leasekv/internal/admin/status"
 	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/dev/wan"
 )
 
@@ -36,7 +38,7 @@ type fakeNode struct {
 func (n *fakeNode) GetStatus() status.Node {
 	clusterID, _ := os.ReadFile(n.clusterIDPath) // Absent before bootstrap.
 	faults, _ := json.Marshal(n.faults.Load())
-	return status.Node{Name: n.name, ClusterID: string(clusterID), Version: string(faults), Protocol: status.Protocol{IsReady: true}}
+	return status.Node{Name: n.name, ClusterID: string(clusterID), Version: string(faults), MaxWireVersion: int(topology.LatestClusterVersion), Protocol: status.Protocol{IsReady: true}}
 }
 
 func (n *fakeNode) GetConfigDigest() string { return n.digest }
@@ -76,7 +78,8 @@ func runFakeNode(arguments []string) error {
 	if err != nil {
 		return err
 	}
-	go func() { log.Fatal(http.ListenAndServe(addresses.Admin, admin.NewHandler(node))) }()
+	bootstrapCheck := admin.NewJSONRoute("GET "+admin.BootstrapCheckPath, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, nil })
+	go func() { log.Fatal(http.ListenAndServe(addresses.Admin, admin.NewHandler(node, bootstrapCheck))) }()
 	replies := map[string]string{"DEL": ":0\r\n", "GET": "$-1\r\n"}
 	for {
 		connection, err := listener.Accept()
