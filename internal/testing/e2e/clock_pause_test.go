@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"testing"
 	"time"
 
@@ -100,8 +101,10 @@ func TestClientDeadlineDoesNotOutlastMachinePause(t *testing.T) {
 	setValue(t, voter, "freeze", "new")
 	require.NoError(t, cluster.ResumeNode(ctx, "d-0"))
 	time.Sleep(timeout / 3)
-	_, _ = fmt.Fprintf(socket, "CLIENT DEADLINE %d\r\nSET freeze late\r\nQUIT\r\n", sample.Elements[0].Integer+timeout.Milliseconds())
-	_, _ = io.ReadAll(socket) // The node may have closed the connection.
+	_, _ = fmt.Fprintf(socket, "CLIENT DEADLINE %d\r\nSET freeze late\r\n", sample.Elements[0].Integer+timeout.Milliseconds())
+	require.NoError(t, socket.SetReadDeadline(time.Now().Add(10*timeout)))
+	_, err = io.ReadAll(socket)
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded, "the node closes the connection")
 	require.Equal(t, "new", voter.Get(ctx, "freeze").Val())
 
 	writer, err := client.Connect(ctx, client.Options{ConfigPath: cluster.GetConfigPath(), Site: "d"})

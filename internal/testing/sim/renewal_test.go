@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
 // A renewal assumes that its origin runs and reaches the voters. Otherwise its key may be sealed first, and the reply
@@ -92,5 +94,32 @@ func TestRenewalFromAnotherNodeAtFailedLeaderFindsItsKey(t *testing.T) {
 				s.requireReply(renewal, formatInteger(1))
 			})
 		}
+	}
+}
+
+func TestRenewalFiveSecondsEarlyFindsItsKeyOrFails(t *testing.T) {
+	t.Parallel()
+	for _, injectFault := range []func(*simulation, time.Duration){
+		(*simulation).cutOffLeader,
+		func(s *simulation, duration time.Duration) { s.pauseProcess(s.getNode(1).process, duration) },
+	} {
+		successCount, durations := 0, []time.Duration{time.Second, 3 * time.Second, 4500 * time.Millisecond, 6 * time.Second}
+		for _, duration := range durations {
+			requireNoViolation(t, useScheduledWrites, func(s *simulation) {
+				s.submitCommands(s.getNode(1), command.PipelinedPriority, 1, "SET renewed 1 PX 6100")
+				s.runFor(time.Second)
+				request, err := command.Parse(2, bytes.Fields([]byte("PERSIST renewed")))
+				s.requireNoError(err)
+				origin, reply := s.getNode(1).process, ""
+				origin.callEngine(localSource, func() { origin.engine.Submit(request, func(encoded []byte, _ bool) { reply = string(encoded) }) })
+				injectFault(s, duration)
+				s.runUntil(func() bool { return reply != "" })
+				if assert.Regexp(t, "^(:1|-)", reply, "fault of %v", duration); reply[0] != '-' {
+					successCount++
+				}
+			})
+		}
+		assert.Positive(t, successCount)
+		assert.Less(t, successCount, len(durations))
 	}
 }
