@@ -95,6 +95,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} is short of CPU, disk or network bandwidth."
+      - alert: LeasekvNodeExcluded
+        expr: max by (node, cause) (leasekv_exclusion_info * on (instance) group_left (node) max by (instance, node) (leasekv_info))
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is excluded because it does not keep up with the writes. Cause: {{ $labels.cause }}."
       - alert: LeasekvPeerRefused
         expr: node_kind_peer:problem:max{kind="peer_refused"} == 1
         for: 1m

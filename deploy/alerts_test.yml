@@ -118,6 +118,7 @@ tests:
       - {series: 'leasekv_problem{instance="a", kind="slow_link"}', values: 1x400}
       - {series: 'leasekv_problem{instance="a", kind="slow_disk"}', values: 1x400}
       - {series: 'leasekv_problem{instance="a", kind="overloaded"}', values: 1x400}
+      - {series: 'leasekv_exclusion_info{instance="a", cause="network"}', values: 1x400}
       - {series: 'leasekv_problem{instance="a", kind="peer_refused"}', values: 1x400}
       - {series: 'leasekv_problem{instance="a", kind="duplicate_node"}', values: 1x400}
       - {series: 'leasekv_problem{instance="a", kind="half_open_connection"}', values: 1x400}
@@ -133,4 +134,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 390m
-        exp_samples: [{value: 49}]
+        exp_samples: [{value: 50}]

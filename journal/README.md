@@ -28,6 +28,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [Admission by transit delay](admission.md)
 - [Overload](overload.md)
 - [A slow machine must delay no other site](slow-machines.md)
+- [Excluding a holder that cannot keep up](exclusion.md)
 - [One client's traffic hurts only itself](client-isolation.md)
 - [Running out of capacity](capacity.md)
 - [One diagnosis](health.md)

@@ -94,9 +94,9 @@ func buildHistogram(description *prometheus.Desc, histogram status.Histogram, la
 
 // statusCollector exports one status snapshot per scrape.
 type statusCollector struct {
-	node                               Node
-	info, latency, logLatency, problem *prometheus.Desc
-	nodeMetrics, peerMetrics           []fieldMetric
+	node                                          Node
+	info, latency, logLatency, problem, exclusion *prometheus.Desc
+	nodeMetrics, peerMetrics                      []fieldMetric
 }
 
 // Describe sends nothing, which makes the collector unchecked: the set of peers changes.
@@ -108,6 +108,9 @@ func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
 	output <- prometheus.MustNewConstMetric(c.info, prometheus.GaugeValue, 1, node.Name, node.Site, node.Version, node.ClusterID, node.AuthorityDigest,
 		fmt.Sprintf("%08x", crc32.ChecksumIEEE(fmt.Append(nil, node.SettingDigests))))
 	c.collectProblems(output, node.Diagnose())
+	if node.IsExcluded {
+		output <- prometheus.MustNewConstMetric(c.exclusion, prometheus.GaugeValue, 1, node.ExclusionCause)
+	}
 	collectFields(output, c.nodeMetrics, node)
 	output <- buildHistogram(c.latency, node.ReadLatency, "read")
 	output <- buildHistogram(c.latency, node.WriteLatency, "write")
@@ -137,9 +140,10 @@ func (c *statusCollector) collectProblems(output chan<- prometheus.Metric, probl
 func newMetricsHandler(node Node) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), &statusCollector{
-		node:    node,
-		info:    prometheus.NewDesc("leasekv_info", "The identity of the node.", []string{"node", "site", "version", "cluster_id", "ca_digest", "settings_digest"}, nil),
-		problem: prometheus.NewDesc("leasekv_problem", "1 while the node has this problem.", []string{"kind", "peer"}, nil),
+		node:      node,
+		info:      prometheus.NewDesc("leasekv_info", "The identity of the node.", []string{"node", "site", "version", "cluster_id", "ca_digest", "settings_digest"}, nil),
+		problem:   prometheus.NewDesc("leasekv_problem", "1 while the node has this problem.", []string{"kind", "peer"}, nil),
+		exclusion: prometheus.NewDesc("leasekv_exclusion_info", "Present while the node is excluded.", []string{"cause"}, nil),
 		latency: prometheus.NewDesc("leasekv_command_duration_seconds",
 			"The time of a command inside the node. Reads that do not wait are sampled.", []string{"kind"}, nil),
 		logLatency:  prometheus.NewDesc("leasekv_log_append_duration_seconds", "The time of an append to the Raft log, with its fsync.", nil, nil),

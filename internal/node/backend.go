@@ -71,6 +71,9 @@ func (s *server) CreateStoreBarrier(rangeID topology.RangeID) replica.StoreBarri
 	return s.getEngines().CreateStoreBarrier(rangeID)
 }
 
+// IsExcluded implements slotmonitor.Node.
+func (s *server) IsExcluded() bool { return s.getEngines().IsExcluded() }
+
 // HasLease implements slotmonitor.Node.
 func (s *server) HasLease(rangeID topology.RangeID) bool {
 	_, isServed := s.getEngines().ReadLocal(rangeID, nil, nil, new([]byte))

@@ -22,6 +22,7 @@ const (
 	SlowLink         ProblemKind = "slow_link"
 	SlowDisk         ProblemKind = "slow_disk"
 	Overloaded       ProblemKind = "overloaded"
+	Excluded         ProblemKind = "excluded"
 	ClockDisputed    ProblemKind = "clock_disputed"
 	NoClockSource    ProblemKind = "no_clock_source"
 	ClockStepped     ProblemKind = "clock_stepped"
@@ -79,6 +80,8 @@ var Descriptions = map[ProblemKind]Description{
 		"Check the device and its other users, or run leasekv node replace."},
 	Overloaded: {Warning, "LeasekvOverloaded", "Nodes that are short of CPU, disk or network bandwidth",
 		"Writes are paced. Reduce the load, raise the CPU limit, or add nodes to the site."},
+	Excluded: {Warning, "LeasekvNodeExcluded", "Nodes that do not keep up",
+		"They delay no write, and their clients should use another copy or site. They return by themselves once the cause is removed."},
 	CapacityLow: {Warning, "LeasekvCapacityLow", "Nodes that are running out of capacity",
 		"Add capacity or delete keys before writes that add data are refused."},
 	CapacityExhausted: {Critical, "LeasekvCapacityExhausted", "Nodes that have run out of capacity",

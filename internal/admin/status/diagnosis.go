@@ -31,7 +31,7 @@ func (n *Node) Diagnose() []Problem {
 	for _, blockage := range n.Blockages {
 		blockages = append(blockages, Problem{Kind: RangesBlocked, Detail: blockage.Cause})
 	}
-	return slices.Concat(blockages, n.ConnectionProblems, n.diagnoseRoundTrips(), n.diagnoseVoters(), n.diagnoseResources(), n.diagnoseClock(), n.diagnoseSettings())
+	return slices.Concat(blockages, n.ConnectionProblems, n.diagnoseExclusion(), n.diagnoseRoundTrips(), n.diagnoseVoters(), n.diagnoseResources(), n.diagnoseClock(), n.diagnoseSettings())
 }
 
 // CheckServing returns the reason why a node that has joined refuses the commands of some of its ranges, or nil.
@@ -62,6 +62,8 @@ func (n *Node) CheckReady() error {
 		return nil
 	case len(n.Blockages) > 0:
 		return fmt.Errorf("not ready: %d ranges are blocked: %s", n.BlockedRangeCount, n.Blockages[0].Cause)
+	case n.IsExcluded:
+		return errors.New("not ready: " + n.describeExclusion())
 	case n.UncopiedRangeCount > 0:
 		return errors.New("not ready: " + n.DescribeCopy() + n.describeCause())
 	case n.IsUnconfirmed && n.LeasedRangeCount == n.RangeCount:

@@ -51,7 +51,7 @@ type Node struct {
 
 // Protocol is the state of replication and leases at one node.
 type Protocol struct {
-	// IsReady is set when the node holds a lease on, and knows the leader of, each of its ranges.
+	// IsReady is set when the node holds a lease on, and knows the leader of, each of its ranges, and is not excluded.
 	IsReady    bool `json:"is_ready"`
 	IsDraining bool `json:"is_draining"`
 	// IsCongested is set while work queues for the node's CPUs, disk or network, which makes the leaders pace writes.
@@ -97,6 +97,7 @@ type Protocol struct {
 	HasClockSource bool `json:"has_clock_source"`
 
 	Peers []Peer `json:"peers"`
+	Exclusion
 	CopyProgress
 	Counters
 }
@@ -118,6 +119,8 @@ type Counters struct {
 	RosterChangeCount   uint64 `json:"roster_change_count"`
 	SnapshotCount       uint64 `json:"snapshot_count"`
 	RecoveryCount       uint64 `json:"recovery_count"`
+	// ExclusionCount counts the times that the voters have excluded this node.
+	ExclusionCount uint64 `json:"exclusion_count"`
 	// GrowthRefusalCount counts the writes that this node, as their leader, answered with OOM.
 	GrowthRefusalCount uint64 `json:"growth_refusal_count"`
 	// DuplicateEntryCount counts the entries that a feed delivered although the log had them.
@@ -159,6 +162,8 @@ type Peer struct {
 	IsGranted bool `json:"is_granted"`
 	// BlockingMs is how long the oldest unreleased write has been waiting for the peer.
 	BlockingMs float64 `json:"blocking_ms"`
+	// Exclusion is the decision of this node, as a voter, on the peer.
+	Exclusion
 }
 
 // Resources is what the process has consumed.

@@ -11,26 +11,26 @@ import (
 
 func TestLeadFollowsTheHighestReport(t *testing.T) {
 	for name, test := range map[string]struct {
-		leadsMs        []time.Duration
+		leadsMs        []int
 		coversExpiry   bool
-		expectedLeadMs time.Duration
+		expectedLeadMs int
 	}{
-		"highest report":         {[]time.Duration{350, 450}, false, 446},
-		"minimum":                {[]time.Duration{100, 100}, false, 396},
-		"half have not measured": {[]time.Duration{350, 0}, false, 476},
-		"limit":                  {[]time.Duration{1500}, false, 996},
-		"expiry":                 {[]time.Duration{350}, true, 1076},
+		"highest report":         {[]int{350, 450}, false, 446},
+		"minimum":                {[]int{100, 100}, false, 396},
+		"half have not measured": {[]int{350, 0}, false, 476},
+		"limit":                  {[]int{1500}, false, 996},
+		"expiry":                 {[]int{350}, true, 1076},
 	} {
 		var reports LeadReports
 		for _, leadMs := range test.leadsMs {
-			reports.AddHolder(leadMs*time.Millisecond, 700*time.Millisecond)
+			reports.AddHolder(time.Duration(leadMs)*time.Millisecond, 700*time.Millisecond)
 		}
 		var scheduler VisibilityScheduler
 		scheduler.UpdateLead(reports, LeadInputs{
 			MaxHolderRoundTrip: 300 * time.Millisecond, MaxVoterRoundTrip: 200 * time.Millisecond, FlushInterval: 10 * time.Millisecond,
 			MaxAnswerableLead: 1900 * time.Millisecond, CoversExpiry: test.coversExpiry,
 		}, Timing{Period: 2 * time.Second})
-		require.Equal(t, test.expectedLeadMs*time.Millisecond, scheduler.GetLead(), name)
+		require.Equal(t, time.Duration(test.expectedLeadMs)*time.Millisecond, scheduler.GetLead(), name)
 	}
 }
 

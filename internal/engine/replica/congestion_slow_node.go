@@ -1,16 +1,12 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/engine/policy"
 )
-
-// maxExcludedShare of the holders, and at least one, may get no grants because they pause.
-const maxExcludedShare = 0.125
 
 // slowNodeState keeps a node that its machine pauses or starves from delaying the other sites.
 type slowNodeState struct {
@@ -41,8 +37,8 @@ func (e *Engine) measurePause(interval time.Duration) {
 
 func (e *Engine) isStarved() bool { return e.slowNode.pauses.Level == policy.FrequentPauses }
 
-// getMedianPauseTotal returns the upper median of the holders that isCounted accepts, and their number.
-func (e *Engine) getMedianPauseTotal(isCounted func(*peer) bool) (median time.Duration, count int) {
+// getMedianPauseTotal returns the upper median of the holders that isCounted accepts.
+func (e *Engine) getMedianPauseTotal(isCounted func(*peer) bool) time.Duration {
 	var totals []time.Duration
 	for _, p := range e.peerList {
 		if p.voterStream != nil && isCounted(p) {
@@ -50,16 +46,16 @@ func (e *Engine) getMedianPauseTotal(isCounted func(*peer) bool) (median time.Du
 		}
 	}
 	if len(totals) == 0 {
-		return 0, 0
+		return 0
 	}
 	slices.Sort(totals)
-	return totals[len(totals)/2], len(totals)
+	return totals[len(totals)/2]
 }
 
 func (e *Engine) updateSlowVoter() {
 	wasSlow := e.slowNode.isSlowVoter
 	if e.slowNode.isSlowVoter = false; e.slowNode.pauses.Level >= policy.RepeatedPauses && e.self.subscribedRangeCount > 0 {
-		median, _ := e.getMedianPauseTotal(func(p *peer) bool { return p.subscribedRangeCount > 0 })
+		median := e.getMedianPauseTotal(func(p *peer) bool { return p.subscribedRangeCount > 0 })
 		e.slowNode.isSlowVoter = e.slowNode.pauses.IsOutlier(median, wasSlow)
 	}
 }
@@ -73,32 +69,4 @@ func (e *Engine) isImpairmentCommon() bool {
 // not even carry the lowest rate of admission.
 func (e *Engine) isSheddingWrites() bool {
 	return e.isStarved() && e.congestionMonitor.load.IsSaturated() && e.slowNode.lastLateReleaseAt >= e.lastTickAt
-}
-
-// excludePausingHolders chooses the holders that get no grants because they pause frequently: few at once, and at most
-// one of a site. All voters have the same reports, and so choose alike.
-func (e *Engine) excludePausingHolders() {
-	var pausing []*voterStream
-	for _, p := range e.peerList {
-		if s := p.voterStream; s != nil && (s.pauses.Level >= policy.FrequentPauses || s.isExcluded) {
-			pausing = append(pausing, s)
-		}
-	}
-	if len(pausing) == 0 {
-		return
-	}
-	slices.SortFunc(pausing, func(a, b *voterStream) int { return cmp.Compare(a.peer.id, b.peer.id) })
-	median, holderCount := e.getMedianPauseTotal(func(p *peer) bool { return p.voterStream.subscriptionCount > 0 })
-	var excludedSites []string
-	for _, s := range pausing {
-		node, wasExcluded := e.cluster.GetNode(s.peer.id), s.isExcluded
-		s.isExcluded = s.pauses.Level >= policy.FrequentPauses && s.pauses.IsOutlier(median, wasExcluded) && s.subscriptionCount > 0 &&
-			len(excludedSites) < max(int(maxExcludedShare*float64(holderCount)), 1) && node != nil && !slices.Contains(excludedSites, node.Site)
-		if s.isExcluded {
-			excludedSites = append(excludedSites, node.Site)
-		}
-		if s.isExcluded != wasExcluded {
-			e.logger.Warn("the exclusion of a pausing holder from the grants changed", "holder", e.getNodeName(s.peer.id), "is_excluded", s.isExcluded)
-		}
-	}
 }

@@ -180,6 +180,7 @@ type Engine struct {
 	maintenance        maintenanceState
 	healthMonitor      healthState
 	slowNode           slowNodeState
+	exclusion          exclusionState
 	congestionMonitor  congestionState
 	capacity           capacityState
 	scheduler          scheduler
@@ -366,7 +367,8 @@ func (e *Engine) flush() {
 func (e *Engine) runTick() {
 	interval := e.timing.GetRenewalInterval()
 	stall := max(e.clock.now.Sub(e.lastTickAt)-2*interval, 0)
-	e.measurePause(e.clock.now.Sub(e.lastTickAt))
+	elapsed := e.clock.now.Sub(e.lastTickAt)
+	e.measurePause(elapsed)
 	e.lastTickAt, e.nextTickAt = e.clock.now, e.clock.now.Add(interval)
 	e.flushDueAt, e.nextFlushAt = e.clock.now, e.clock.now
 	if stall > e.timing.GetSilenceTimeout() {
@@ -383,6 +385,7 @@ func (e *Engine) runTick() {
 	e.detectLapsedHolders(stall)
 	e.detectStalledHolders()
 	e.updateHealth()
+	e.updateOwnExclusion(elapsed)
 	if e.isOverloadRecent() {
 		e.tickBudget.transfers, e.tickBudget.rosterChanges = min(entryCount/4, 4), min(entryCount, 32)
 	}

@@ -328,6 +328,7 @@ func (r *replica) checkFeedProgress() (isBehind bool) {
 		}
 		r.follower.isSnapshotPending = false // The source sends no snapshot of any range, so the request was lost.
 	}
+	e.healthMonitor.nextCopyLag = max(e.healthMonitor.nextCopyLag, r.getFeedLag())
 	if r.follower.source == nil || r.follower.isSnapshotPending || r.follower.install != nil || r.state.IsLoaded && !r.canExtendLog() {
 		return true
 	}

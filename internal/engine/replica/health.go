@@ -45,19 +45,22 @@ type healthState struct {
 	// lastStallAt is the end of the last pause of this process.
 	lastStallAt clock.Instant
 	// lastOutageAt is when this node was last paused, lagging or copying a range.
-	lastOutageAt    clock.Instant
-	drainStartedAt  clock.Instant
-	feedLag         time.Duration // The highest of any loaded range in the last tick.
-	nextFeedLag     time.Duration
-	isLagging       bool
-	recoveringCount int // In the last tick.
-	nextRecovering  int
+	lastOutageAt   clock.Instant
+	drainStartedAt clock.Instant
+	feedLag        time.Duration // The highest of any loaded range in the last tick.
+	nextFeedLag    time.Duration
+	// copyLag is like feedLag, and includes the ranges that wait for a snapshot or for the disk.
+	copyLag, nextCopyLag time.Duration
+	isLagging            bool
+	recoveringCount      int // In the last tick.
+	nextRecovering       int
 }
 
 func (e *Engine) updateHealth() {
 	e.healthMonitor.feedLag, e.healthMonitor.nextFeedLag = e.healthMonitor.nextFeedLag, 0
+	e.healthMonitor.copyLag, e.healthMonitor.nextCopyLag = e.healthMonitor.nextCopyLag, 0
 	e.healthMonitor.recoveringCount, e.healthMonitor.nextRecovering = e.healthMonitor.nextRecovering, 0
-	e.healthMonitor.isLagging = e.healthMonitor.feedLag > e.timing.GetMaxGrantDuration() || e.stateWriter.unstoredBytes > e.options.MemoryBytes/32
+	e.healthMonitor.isLagging = e.healthMonitor.feedLag > e.timing.GetMaxGrantDuration() || e.hasStoreBacklog()
 	if e.healthMonitor.isLagging || e.healthMonitor.feedLag > e.getMaxFeedLag() {
 		e.healthMonitor.lastOutageAt = e.clock.now
 	}
@@ -127,6 +130,10 @@ func (e *Engine) getSyncTimeout() time.Duration {
 func (e *Engine) recordStall(stall time.Duration) {
 	e.healthMonitor.lastStallAt = e.clock.now
 	e.logWriter.RecordStall(e.clock.now, stall)
+}
+
+func (e *Engine) hasStoreBacklog() bool {
+	return e.stateWriter.unstoredBytes > e.options.MemoryBytes/32
 }
 
 func (e *Engine) hasBacklog() bool {

@@ -55,7 +55,7 @@ type scheduler struct {
 func (e *Engine) updateLead() {
 	var reports policy.LeadReports
 	for _, p := range e.peerList {
-		if s := p.voterStream; s != nil && s.isGranted && !s.isLagging {
+		if s := p.voterStream; s != nil && s.isGranted && !s.exclusion.IsExcluded() {
 			reports.AddHolder(s.lead, s.grantDuration)
 		}
 	}

@@ -23,7 +23,7 @@ type grantorState struct {
 
 // decideGrant reports whether to grant the latest request, which it does if the holder keeps up with the stream. confirmedAt is
 // the send time of the last reply that it has processed. A holder that gets no grants delays no write, so a
-// slow, half-connected or flapping holder is excluded here, for all ranges at once.
+// slow, half-connected or flapping holder loses them here, for all ranges at once.
 func (e *Engine) decideGrant(s *voterStream, confirmedAt clock.Instant) bool {
 	maxDelay := min(s.roundTrip+e.timing.GetSlack(), e.timing.GetMaxRoundTrip()) + 2*e.timing.GetRenewalInterval()
 	if e.options.PolicyOverride.ApplyToChoice(confirmedAt == 0 || e.getRunningTime().Sub(confirmedAt) > maxDelay || s.grantDuration == 0) {
@@ -31,7 +31,7 @@ func (e *Engine) decideGrant(s *voterStream, confirmedAt clock.Instant) bool {
 		return false
 	}
 	s.peer.backoff.RecordResponse(e.clock.now)
-	if s.isExcluded {
+	if s.exclusion.WithholdsGrants || s.roundTrip > e.timing.GetMaxRoundTrip() {
 		s.isGranted = false
 		return false
 	}
@@ -81,7 +81,10 @@ func (e *Engine) detectLapsedHolders(stall time.Duration) {
 		if age < e.timing.GetSilenceTimeout() {
 			renewedCount++
 		}
-		e.grants.maxHolderRoundTrip = max(e.grants.maxHolderRoundTrip, s.roundTrip)
+		if !s.exclusion.IsExcluded() {
+			s.leadRoundTrip = s.roundTrip
+		}
+		e.grants.maxHolderRoundTrip = max(e.grants.maxHolderRoundTrip, s.leadRoundTrip)
 	}
 	// A lapse causes no backoff when most are silent at once, or when the cluster is overloaded.
 	if 2*renewedCount <= holderCount || e.congestionMonitor.status == policy.GeneralCongestion {
@@ -94,7 +97,7 @@ func (e *Engine) detectLapsedHolders(stall time.Duration) {
 			e.logger.Info("a holder's grants lapsed", "holder", e.getNodeName(s.peer.id))
 		}
 	}
-	e.excludePausingHolders()
+	e.excludeSlowHolders()
 	e.updateLead()
 	e.grants.grantor.PruneGrantees(&e.clock.reading, 30*e.timing.Period, e.isSuperseded) // The rosters have dropped them by then.
 	if e.grants.needsMembershipCheck || e.grants.hasPostponedRosterChange && e.clock.now.Sub(e.grants.lastGeneralFaultAt) > e.timing.Period {

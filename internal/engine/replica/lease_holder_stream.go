@@ -96,6 +96,8 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 		}
 		payload = e.buildLoadReport(p).AppendTo(e.buildHolderReport(p).AppendTo(payload))
 		payload = message.Pauses{Level: uint8(e.slowNode.pauses.Level), Total: e.slowNode.pauses.Total}.AppendTo(payload)
+		slowness := e.exclusion.meter.GetSlowness()
+		payload = message.Slowness{Cause: uint8(slowness.Cause), Level: uint8(slowness.Level)}.AppendTo(payload)
 		payload = message.Exhaustion(e.capacity.exhaustedResource).AppendTo(payload)
 	}
 	payload = append(payload, records...)
@@ -173,6 +175,7 @@ func (e *Engine) receiveVoterReport(p *peer, report message.VoterReport) {
 	rank, reportedHealth := p.holderStream.ranks.decodeRank(report.RankIncrease), health(report.Health)
 	e.offerConfiguration(p, rank)
 	p.isCongested, p.feedPath.utilization = report.IsCongested, float64(report.UtilizationPercent)/100
+	p.exclusionCause = policy.NotSlow // Unless an Exclusion follows.
 	p.maxHolderRoundTrip, p.hasQueuedWrites = report.MaxHolderRoundTrip, report.HasQueuedWrites
 	if p.followerCount != int(report.FollowerCount) {
 		e.unsweptCount = len(e.replicaList)
@@ -195,6 +198,8 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 		if report := d.ReadVoterReport(); d.IsValid() {
 			e.receiveVoterReport(p, report)
 		}
+	case message.ExclusionKind:
+		p.exclusionCause = policy.SlowCause(d.ReadExclusion())
 	case message.KeyIntentKind, message.RosterIntentKind, message.VoterIntentKind, message.SealIntentKind:
 		if announced := d.ReadIntent(); d.IsValid() && !filter.hasIntent(announced.Position) {
 			e.getReplica(d.Range).recordIntent(p, announced)

@@ -31,7 +31,9 @@ type voterStream struct {
 	stallEndsAt   clock.Instant // When its last silence no longer delays a release at any voter.
 	clockRequest  clockRequest  // Of the latest renewal.
 	isGranted     bool
-	isExcluded    bool // From the grants, because it pauses.
+	exclusion     policy.Exclusion
+	// leadRoundTrip is roundTrip from before any exclusion, so that the queues of an excluded holder do not raise the lead.
+	leadRoundTrip time.Duration
 	// witnessedUntil is when the last reply that the holder has confirmed stops counting in rule R12, or zero once it has.
 	witnessedUntil clock.Instant
 
@@ -40,6 +42,7 @@ type voterStream struct {
 	demand                           policy.Cost // Its writes in progress or waiting for this leader.
 	isLagging, isCongested, hasLease bool
 	pauses                           policy.PauseReport
+	slowness                         policy.Slowness
 
 	load      holderLoad
 	capacity  holderCapacity
@@ -201,6 +204,9 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 		case message.PausesKind:
 			pauses := d.ReadPauses()
 			s.pauses = policy.PauseReport{Level: policy.PauseLevel(pauses.Level), Total: pauses.Total}
+		case message.SlownessKind:
+			slowness := d.ReadSlowness()
+			s.slowness = policy.Slowness{Cause: policy.SlowCause(slowness.Cause), Level: policy.SlowLevel(slowness.Level)}
 		case message.ExhaustionKind:
 			e.receiveExhaustion(s, d.ReadExhaustion())
 		case message.LoadReportKind:
@@ -225,6 +231,7 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 
 func (e *Engine) receiveHolderReport(s *voterStream, report message.HolderReport) {
 	s.capacity, s.pauses = holderCapacity{}, policy.PauseReport{}
+	s.slowness = policy.Slowness{}
 	s.clockRequest = clockRequest{sentAt: report.ClockSentAt, atArrival: e.options.Clock.Read()}
 	s.roundTrip, s.lead, s.isLagging = report.RoundTrip, report.Lead, report.IsLagging
 	s.hasLease, s.isCongested, s.demand = report.HasLease, report.IsCongested, policy.Cost(report.Demand)
@@ -291,6 +298,7 @@ func (e *Engine) sendLeaseReply(p *peer) {
 			IsCongested: e.congestionMonitor.isCongested, IsCatchingUp: e.isCatchingUp(), HasQueuedWrites: e.leadership.admission.HasQueue() || e.leadership.admission.HasWaitingExpansion(e.clock.now),
 			MaxHolderRoundTrip: e.grants.maxHolderRoundTrip, Clock: e.answerClockRequest(s.clockRequest),
 		}.AppendTo(payload)
+		payload = message.Exclusion(s.exclusion.Cause).AppendTo(payload)
 	}
 	payload = append(payload, records...)
 	s.needsReport = false

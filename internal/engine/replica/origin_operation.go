@@ -106,7 +106,7 @@ func (e *Engine) Submit(request *command.Request, done func(reply []byte, isLoca
 // SubmitQueued is Submit for a request that has already used queueDelay of its time.
 func (e *Engine) SubmitQueued(request *command.Request, queueDelay time.Duration, done func(reply []byte, isLocal bool)) {
 	e.readClock()
-	e.startOperation(request, message.FromClient, clientTimeout-queueDelay, func(reply []byte, result message.Outcome) {
+	e.startOperation(request, message.FromClient, min(clientTimeout-queueDelay, e.getClientTimeout(request)), func(reply []byte, result message.Outcome) {
 		e.countOutcome(request.IsReadOnly, result)
 		done(reply, result <= message.AnsweredInSite)
 	})

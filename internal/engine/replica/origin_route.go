@@ -95,7 +95,9 @@ func (r *replica) hasLiveMajority() bool {
 }
 
 // isDrainingProposals reports whether new writes wait for those that this node proposed, to be forwarded afterwards.
-func (r *replica) isDrainingProposals() bool { return len(r.writes) > 0 && r.isLeaving() }
+func (r *replica) isDrainingProposals() bool {
+	return len(r.writes) > 0 && (r.isLeaving() || r.isExcludedAndBehind())
+}
 
 // isDrainingForwards reports whether new writes wait for the forwarded ones, to start here again or to avoid a
 // target that is silent, has restarted or is about to stop. If they followed them instead, a busy range would forward

@@ -13,7 +13,7 @@ import (
 
 // canOriginate reports whether this node will learn the outcome of a write from its own committed log in time.
 func (r *replica) canOriginate() bool {
-	isCurrent := len(r.writes) > 0 || r.getFeedLag() < r.engine.timing.GetMaxGrantDuration() && !r.follower.isSnapshotPending
+	isCurrent := len(r.writes) > 0 || r.getFeedLag() < r.engine.timing.GetMaxGrantDuration() && !r.follower.isSnapshotPending && !r.isExcludedAndBehind()
 	return r.state.IsLoaded && r.follower.install == nil && len(r.voterSubscriptions) > 0 && !r.isLeaving() && isCurrent && r.hasLiveMajority()
 }
 

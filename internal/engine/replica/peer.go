@@ -54,6 +54,7 @@ type peer struct {
 	feedPath                  feedPath
 	transitPaths              []*transitPath // Of the entries that the peer proposes.
 	maxHolderRoundTrip        time.Duration
+	exclusionCause            policy.SlowCause // For which the peer excludes this node.
 	hasQueuedWrites           bool
 	batchingLevel             uint8
 	isCongested, isCatchingUp bool

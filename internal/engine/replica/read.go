@@ -36,8 +36,14 @@ func (r *replica) startRead(op *operation) bool {
 		r.loadRead(op)
 		return true
 	}
-	if op.hop != message.FromRemoteSite && r.getFeedLag() > e.leases.maxRoundTrip+e.timing.GetSilenceTimeout() && op.chooseForwardTarget() != nil {
-		return false
+	if op.hop != message.FromRemoteSite && r.getFeedLag() > e.leases.maxRoundTrip+e.timing.GetSilenceTimeout() {
+		if op.chooseForwardTarget() != nil {
+			return false
+		}
+		if r.isExcludedAndBehind() {
+			op.finish(slices.Clone(replyExcluded), message.Refused)
+			return true
+		}
 	}
 	r.addWaiter(op)
 	return true

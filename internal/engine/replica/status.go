@@ -9,6 +9,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/lease"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/policy"
 )
 
 func convertToMilliseconds(duration time.Duration) float64 {
@@ -23,7 +24,7 @@ func (e *Engine) GetStatus() status.Protocol {
 		result.BlockedRangeCount += blockage.RangeCount
 	}
 	result.IsReady = result.LeasedRangeCount == result.RangeCount && result.LeaderlessRangeCount == 0 &&
-		result.RecoveringRangeCount == 0 && !result.IsDraining && !slices.ContainsFunc(e.replicaList, (*replica).isInPausedMinority) &&
+		result.RecoveringRangeCount == 0 && !result.IsDraining && !result.IsExcluded && !slices.ContainsFunc(e.replicaList, (*replica).isInPausedMinority) &&
 		(result.VoterRangeCount == 0 || e.hasStartHorizonPassed())
 	return result
 }
@@ -52,6 +53,7 @@ func (e *Engine) buildStatus(replicas []*replica) status.Protocol {
 		result.LeadMs = convertToMilliseconds(e.scheduler.visibility.GetLead())
 	}
 	result.WaitedReadCount += e.repeatedReadCount.Load()
+	result.Exclusion = describeExclusion(e.exclusion.cause)
 	result.IsPausing = e.slowNode.isSlowVoter || e.isStarved()
 	result.IsCongested, result.QueueingLevel, result.Utilization = e.congestionMonitor.isCongested, e.congestionMonitor.load.Level, e.congestionMonitor.load.Last.Utilization
 	if e.leadership.rangeCount > 0 {
@@ -71,11 +73,11 @@ func (e *Engine) buildStatus(replicas []*replica) status.Protocol {
 		}
 		described := status.Peer{
 			Name: node.Name, Site: node.Site, IsLive: p.isResponsive(), IsVoter: p.subscribedRangeCount > 0,
-			IsAnswering: p.EchoAt != 0 && e.clock.now.Sub(p.lastReplyAt) < e.timing.Period,
+			IsAnswering: e.isAnswering(p),
 			RoundTripMs: convertToMilliseconds(p.roundTrip.GetEstimate()), BlockingMs: convertToMilliseconds(blocking[p.id]),
 		}
 		if s := p.voterStream; s != nil {
-			described.IsGranted = s.isGranted
+			described.IsGranted, described.Exclusion = s.isGranted, describeExclusion(s.exclusion.Cause)
 			if p.holderStream == nil {
 				described.IsLive = e.clock.now.Sub(s.lastRequestAt) < e.timing.GetSilenceTimeout()
 				described.RoundTripMs = convertToMilliseconds(s.roundTrip)
@@ -84,6 +86,10 @@ func (e *Engine) buildStatus(replicas []*replica) status.Protocol {
 		result.Peers = append(result.Peers, described)
 	}
 	return result
+}
+
+func describeExclusion(cause policy.SlowCause) status.Exclusion {
+	return status.Exclusion{IsExcluded: cause != policy.NotSlow, ExclusionCause: cause.String()}
 }
 
 func (r *replica) addToStatus(result *status.Protocol) {

@@ -22,6 +22,8 @@ type Node interface {
 	GetCluster() *topology.Cluster
 	// IsReady reports whether the node has joined a cluster.
 	IsReady() bool
+	// IsExcluded reports whether the node does not keep up with the writes, so that its clients should use another.
+	IsExcluded() bool
 	HasLease(rangeID topology.RangeID) bool
 }
 
@@ -94,6 +96,9 @@ func (u *updater) updateSlotMap(ctx context.Context) {
 		view.Health = slotmap.Down
 	}
 	canServe := view.Health < slotmap.Unleased || view.Health == slotmap.Unleased && u.health.HasMostLeases()
+	if u.options.Node.IsExcluded() {
+		view.Health, canServe = max(view.Health, slotmap.Unleased), false
+	}
 	if view.Cluster == u.view.Cluster && view.Health == u.view.Health && canServe == u.canServe && maps.Equal(view.Heartbeats, u.view.Heartbeats) {
 		return
 	}

@@ -25,7 +25,7 @@ const (
 // SlotMap is a node's view of its site. It is immutable.
 type SlotMap struct {
 	slotmap.Assignment
-	// CanServe is clear while the node is stopping, or lacks most of its leases.
+	// CanServe is clear while the node is stopping or excluded, or lacks most of its leases.
 	CanServe bool
 }
 

@@ -17,7 +17,7 @@ const (
 	Recovered
 	// Slow means that the process has paused repeatedly.
 	Slow
-	// Unleased means that the node cannot read some of its ranges locally.
+	// Unleased means that the node cannot read some of its ranges locally, or is excluded.
 	Unleased
 	// Down means that the node is silent or stopping.
 	Down

@@ -9,7 +9,7 @@ import (
 // Routes is the JSON reply to CLUSTER ROUTES: a slot map for the proxy, which also needs the other copies.
 type Routes struct {
 	Site string `json:"site"`
-	// CanServe is clear while the answering node is stopping, or lacks most of its leases.
+	// CanServe is clear while the answering node is stopping or excluded, or lacks most of its leases.
 	CanServe bool `json:"can_serve"`
 	// Intervals is in ascending order from slot 0, or empty if the site holds no data.
 	Intervals []RouteInterval `json:"intervals"`

@@ -69,6 +69,7 @@ var faultKinds = []faultKind{
 		s.slowCPU(target, duration)
 		s.limitCPU(target.process, 0.1+s.random.Float64()/2, duration)
 	}},
+	{"slow site", (*simulation).injectSlowSite},
 	{"crash", func(s *simulation, target *node, duration time.Duration) { s.restartNode(target, duration) }},
 	{"quick restart", func(s *simulation, target *node, _ time.Duration) { s.restartNode(target, time.Millisecond) }},
 	{"drain", (*simulation).drainNode},

@@ -15,6 +15,15 @@ var mutations = []mutation{
 	{"r1-cover-survives-new-stream", "engine/replica/placement.go", "if l.IsCovering {\n", "if false {\n"},
 	{"r1-intent-without-cover", "engine/replica/lease_intent.go", "l == nil || !l.IsCovering {", "l == nil {"},
 
+	{"exclusion-keeps-all-grants", "engine/replica/lease_grant.go", "s.exclusion.WithholdsGrants ||", ""},
+	{"exclusion-ends-all-grants", "engine/replica/lease_grant.go", "s.exclusion.WithholdsGrants ||", "s.exclusion.IsExcluded() ||"},
+	{"exclusion-grant-above-max-round-trip", "engine/replica/lease_grant.go", "|| s.roundTrip > e.timing.GetMaxRoundTrip()", ""},
+	{"exclusion-ignores-late-acknowledgements", "engine/replica/health_exclusion.go", "p.maxHolderRoundTrip+e.timing.GetRenewalInterval()", "time.Hour"},
+	{"exclusion-in-general-overload", "engine/policy/exclusion.go", "slowShare >= 0.5", "false"},
+	{"exclusion-without-backoff", "engine/policy/exclusion.go", "2*f.recoveryTime", "0"},
+	{"exclusion-for-one-long-path", "engine/replica/health_exclusion.go", "&& roundTrips.shortest > maxRoundTrip*3/4", ""},
+	{"exclusion-stays-ready", "engine/replica/status.go", "!result.IsExcluded &&", ""},
+
 	{"users-confirmed-by-any-range", "engine/replica/settings_quorum.go", "min(rangeConfirmedAt, e.findNodeMajorityConfirmation())", "rangeConfirmedAt"},
 	{"users-confirmed-by-half-of-the-nodes", "engine/replica/settings_quorum.go", "rangelog.GetMajority(len(instants))", "rangelog.GetMajority(len(instants)-1)"},
 	{"users-need-the-record-voters", "engine/replica/settings_quorum.go", "if !e.confirmation.quorum.isSeeking {", "if true {"},

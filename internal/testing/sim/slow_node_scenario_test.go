@@ -57,13 +57,14 @@ var slowNodeScenarios = []scenario{
 		s.runFor(s.leasePeriod * 3 / 2)
 		s.requireLease(4, s.leasePeriod)
 	}},
-	{"few-pausing-holders-are-excluded", 3, 13, nil, func(s *simulation) { s.requireExclusionCount(2, 4, 5, 6, 7) }},
+	{"pausing-minority-is-excluded", 3, 13, nil, func(s *simulation) { s.requireExclusionCount(4, 4, 5, 6, 7) }},
+	{"pausing-half-is-not-excluded", 3, 3, nil, func(s *simulation) { s.requireExclusionCount(0, 4, 5, 6) }},
 	{"common-pauses-exclude-nobody", 3, 1, nil, func(s *simulation) { s.requireExclusionCount(0, 1, 2, 3, 4) }},
-	{"site-keeps-one-pausing-copy", 3, 13, func(chosen *settings) {
+	{"both-pausing-copies-are-excluded", 3, 13, func(chosen *settings) {
 		addNeighbor(chosen)
 		chosen.copiesPerSite = 2
 	}, func(s *simulation) {
-		s.requireExclusionCount(1, 16, 17)
+		s.requireExclusionCount(2, 16, 17)
 	}},
 	{"starved-voters-keep-their-leader", 3, 0, nil, func(s *simulation) {
 		s.requireExclusionCount(0, 1, 2, 3)

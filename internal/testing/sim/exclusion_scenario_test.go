@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/network/transport"
+)
+
+// exclusionScenarios require that the voters exclude the holders that cannot keep up, and only those.
+var exclusionScenarios = []scenario{
+	{"lagging-holder-is-excluded-with-its-grants", 3, 2, nil, func(s *simulation) {
+		s.stallFeeds(4)
+		s.requireExclusion(4, "network", true)
+		s.requireExclusion(5, "", true)
+		s.requireSuccess(s.startWrite(4, 0))
+		s.healLinks()
+		s.repeatWrites(1, 3*s.leasePeriod)
+		s.requireExclusion(4, "", true)
+	}},
+	{"late-acknowledgements-end-the-grants", 3, 2, nil, func(s *simulation) {
+		s.addSiteRoundTrip(s.getNode(4).site, 120*time.Millisecond, time.Hour)
+		s.stallFeeds(4)
+		s.runFor(7 * s.leasePeriod)
+		s.requireExclusion(4, "network", false)
+		s.requireWriteWithin(1, 60*time.Millisecond)
+	}},
+	{"distant-holder-is-excluded", 3, 2, nil, func(s *simulation) {
+		// A majority of the voters stays within the longest round trip.
+		s.addSiteRoundTrip(s.getNode(4).site, 420*time.Millisecond, time.Hour)
+		s.addPathDelay(3, 4, 130*time.Millisecond)
+		s.runFor(s.leasePeriod * 3 / 2)
+		s.requireExclusion(4, "round_trip", false)
+		s.runFor(7 * s.leasePeriod)
+		s.requireExclusion(4, "round_trip", false)
+		s.requireWriteWithin(1, 60*time.Millisecond)
+	}},
+	{"one-long-path-ends-only-its-grants", 3, 2, nil, func(s *simulation) {
+		s.addPathDelay(3, 4, 510*time.Millisecond)
+		s.runFor(6 * s.leasePeriod)
+		s.requireExclusion(4, "", true)
+		for _, peer := range s.getNode(3).process.engine.GetStatus().Peers {
+			if peer.Site == s.getNode(4).site && peer.IsGranted {
+				s.failf("exclusion", "node 3 grants over a round trip of %.0f ms", peer.RoundTripMs)
+			}
+		}
+	}},
+	{"common-lag-excludes-nobody", 3, 3, nil, func(s *simulation) {
+		s.stallFeeds(4, 5, 6)
+		for _, id := range (nodeIDs{4, 5, 6}) {
+			s.requireExclusion(id, "", true)
+		}
+	}},
+	{"relapse-extends-the-exclusion", 3, 2, nil, func(s *simulation) {
+		for range 5 {
+			s.stallMessages(s.leasePeriod, allNodes, nodeIDs{4}, transport.FeedChannel)
+			s.repeatWrites(1, s.leasePeriod*5/2)
+		}
+		if count := s.getNode(4).process.engine.GetStatus().ExclusionCount; count != 2 {
+			s.failf("exclusion", "five stalls of its feed have excluded node 4 %d times, expected 2", count)
+		}
+	}},
+}
+
+// stallFeeds returns once the holders have lacked a released entry for a lease period.
+func (s *simulation) stallFeeds(holders ...topology.NodeID) {
+	for _, id := range holders {
+		s.dropFeed(id)
+	}
+	s.requireSuccess(s.startWrite(1, 0))
+	s.runFor(s.leasePeriod)
+}
+
+// addPathDelay lengthens the round trip between two nodes.
+func (s *simulation) addPathDelay(first, second topology.NodeID, roundTrip time.Duration) {
+	s.addLinkFault(time.Hour, linkFault{delay: roundTrip / 2, isAffected: func(from, to *node, _ transport.Channel) bool {
+		return from.id == first && to.id == second || from.id == second && to.id == first
+	}})
+}
+
+// requireExclusion takes an empty expectedCause for a node that is ready.
+func (s *simulation) requireExclusion(id topology.NodeID, expectedCause string, expectsLease bool) {
+	status := s.getNode(id).process.engine.GetStatus()
+	if hasLease := status.LeasedRangeCount > 0; status.ExclusionCause != expectedCause || status.IsReady != (expectedCause == "") || hasLease != expectsLease {
+		s.failf("exclusion", "node %d has cause %q, isReady %v and hasLease %v; expected cause %q and hasLease %v",
+			id, status.ExclusionCause, status.IsReady, hasLease, expectedCause, expectsLease)
+	}
+}

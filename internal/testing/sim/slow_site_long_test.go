@@ -1,0 +1,76 @@
+//go:build long
+
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/dev/wan"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+)
+
+// TestSlowSitesDelayNoOtherSite slows 11 of the 35 non-voter sites of world40, while the load triples.
+func TestSlowSitesDelayNoOtherSite(t *testing.T) {
+	t.Parallel()
+	const writeRate, valueSize, duration = 300, 1024, 15 * time.Second
+	for name, test := range map[string]struct {
+		expectedCause string
+		inject        func(*simulation, *node)
+	}{
+		"CPU": {"cpu", func(s *simulation, n *node) {
+			n.cpuCosts.perKiB = time.Second / (writeRate * 2)
+			s.schedule(duration, func() { n.cpuCosts = cpuCosts{} })
+		}},
+		"bandwidth": {"network", func(s *simulation, n *node) {
+			n.downlink.bytesPerSecond = writeRate * valueSize * 2
+			s.schedule(duration, func() { n.downlink = bottleneck{} })
+		}},
+		"disk":     {"disk", func(s *simulation, n *node) { n.diskStalledUntil[replica.StateQueue] = s.now + duration }},
+		"distance": {"round_trip", func(s *simulation, n *node) { s.addSiteRoundTrip(n.site, 400*time.Millisecond, duration) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network, err := wan.LoadTopology("world40")
+			require.NoError(t, err)
+			chosen := getTimingSettings(network)
+			chosen.memoryBytes = 64 << 20
+			result := runScript(*firstSeed, getTraceOutput(), chosen, func(s *simulation) {
+				slowNodes := s.selectNodes(func(n *node) bool { return int(n.id) > s.voterSiteCount && n.id%3 == 2 })
+				otherNodes := s.selectNodes(func(n *node) bool { return !slices.Contains(slowNodes, n) })
+				f := startTimingRun(s, 20*time.Millisecond)
+				writes := startOpenLoad(s, otherNodes, writeRate, valueSize)
+				slowSiteReads, slowSiteWrites := startOpenLoad(s, slowNodes, 200, 0), startOpenLoad(s, slowNodes, 50, 1)
+				s.runFor(4 * time.Second)
+				before := f.measureInterval(2*time.Second, slowNodes)
+				f.measureInterval(time.Second, slowNodes)
+				for _, n := range slowNodes {
+					test.inject(s, n)
+				}
+				writes.rate *= 3
+				onset := f.measureInterval(3*time.Second, slowNodes)
+				measureLoads(s, 0, slowSiteReads, slowSiteWrites)
+				during := f.measureInterval(duration-3*time.Second, slowNodes)
+				for _, n := range slowNodes {
+					assert.Equal(t, test.expectedCause, n.process.engine.GetStatus().ExclusionCause, "node %d", n.id)
+				}
+				t.Logf("at the slow sites: reads %+v, writes %+v", slowSiteReads.loadCounts, slowSiteWrites.loadCounts)
+				writes.rate = writeRate
+				f.measureInterval(duration, slowNodes)
+				t.Logf("before: %s\nonset:  %s\nduring: %s", before.formatLatencies(), onset.formatLatencies(), during.formatLatencies())
+				assertUnaffected(t, before, during)
+				assert.Zero(t, writes.failureCount+onset.failureCount+onset.failedReadCount)
+				for _, n := range s.nodes {
+					status := n.process.engine.GetStatus()
+					assert.True(t, status.IsReady, "node %d", n.id)
+					assert.EqualValues(t, chooseValue(slices.Contains(slowNodes, n), 1, 0), status.ExclusionCount, "node %d", n.id)
+				}
+			})
+			require.Nil(t, result.Violation)
+		})
+	}
+}
