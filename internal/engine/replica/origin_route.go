@@ -21,6 +21,8 @@ func (op *operation) route() {
 func (op *operation) routeRead() {
 	r := op.replica
 	switch {
+	case op.hop == message.FromClient && op.exceedsClusterVersion():
+		op.refuseReadOfLaterVersion()
 	case op.isClockBehind(r.engine.clock.now) && r.canConfirmReads():
 		op.awaitClockBound()
 	case op.canUseLease() && r.startRead(op) || op.tryForward():

@@ -12,7 +12,7 @@ import (
 func (op *operation) applyClusterVersion() bool {
 	op.acceptDeadline = clock.Never
 	switch r, e := op.replica, op.replica.engine; {
-	case !op.request.NeedsVersion9 || e.cluster.HasClusterVersion(topology.ClusterVersion9):
+	case !op.exceedsClusterVersion():
 		return true
 	case e.confirmation.tracker.GetConfirmedAt() != 0:
 		op.finish([]byte(command.ReplyNeedsVersion9), message.Refused)
@@ -22,4 +22,17 @@ func (op *operation) applyClusterVersion() bool {
 		op.refuse()
 	}
 	return false
+}
+
+func (op *operation) exceedsClusterVersion() bool {
+	return op.request.NeedsVersion9 && !op.replica.engine.cluster.HasClusterVersion(topology.ClusterVersion9)
+}
+
+// refuseReadOfLaterVersion ends a read that might be forwarded to a node which cannot decode it.
+func (op *operation) refuseReadOfLaterVersion() {
+	if op.replica.engine.confirmation.tracker.GetConfirmedAt() == 0 {
+		op.refuse()
+	} else {
+		op.finish([]byte(command.ReplyNeedsVersion9), message.Refused)
+	}
 }

@@ -28,7 +28,7 @@ func TestUnsupportedEncodingFailsCommand(t *testing.T) {
 		require.Contains(t, string(outcome.Reply), expected, line)
 		require.Empty(t, outcome.Writes, line)
 		if request.IsReadOnly {
-			require.Equal(t, expected, string(request.operations[0].spec.AppendReadReply(nil, 2, records, clock.Interval{})), line)
+			require.Equal(t, expected, string(request.operations[0].spec.AppendReadReply(nil, 2, request.operations[0].arguments, records, clock.Interval{})), line)
 		}
 	}
 }

@@ -58,6 +58,7 @@ type evaluation struct {
 	now        clock.Interval
 	states     []keyState
 	reply      []byte
+	work       int // See maxWork.
 }
 
 // Evaluate returns the outcome of the request, given records[i] for Keys[i]. It modifies neither.
@@ -94,6 +95,9 @@ func (r *Request) EvaluateEntry(records []storage.Record, now clock.Interval, en
 		e.reply = AppendArrayHeader(nil, len(r.operations))
 	}
 	for index := range r.operations {
+		if e.work > maxWork {
+			return expiries.replaceReply(AppendError(nil, errTooMuchWork))
+		}
 		if err := e.execute(&r.operations[index]); err != nil {
 			e.reply = AppendError(e.reply, err)
 		}
@@ -137,7 +141,7 @@ func (e *evaluation) execute(o *operation) error {
 			records[index].Version = max(records[index].Version, e.entryIndex)
 		}
 	}
-	e.reply = o.spec.read(e.reply, e.protocol, records, e.now)
+	e.reply = o.spec.read(e.reply, e.protocol, o.arguments, records, e.now)
 	return nil
 }
 

@@ -187,8 +187,8 @@ func evaluatePersist(e *evaluation, o *operation) error {
 	return nil
 }
 
-func newExpiryReader(unit timeUnit) func([]byte, int, []storage.Record, clock.Interval) []byte {
-	return func(reply []byte, _ int, records []storage.Record, now clock.Interval) []byte {
+func newExpiryReader(unit timeUnit) readFunction {
+	return func(reply []byte, _ int, _ [][]byte, records []storage.Record, now clock.Interval) []byte {
 		milliseconds := records[0].ExpiresAt
 		switch {
 		case !records[0].Exists:

@@ -16,6 +16,7 @@ type options struct {
 	condition       condition
 	comparand       []byte
 	returnsOldValue bool
+	offset          int64
 
 	expiry           expiry
 	expiryConditions expiryConditions

@@ -1,6 +1,9 @@
 package command
 
 import (
+	"bytes"
+	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
@@ -15,11 +18,11 @@ func appendValue(reply []byte, protocolVersion int, record *storage.Record) []by
 	return AppendBulk(reply, record.Value)
 }
 
-func readValue(reply []byte, protocolVersion int, records []storage.Record, _ clock.Interval) []byte {
+func readValue(reply []byte, protocolVersion int, _ [][]byte, records []storage.Record, _ clock.Interval) []byte {
 	return appendValue(reply, protocolVersion, &records[0])
 }
 
-func readValues(reply []byte, protocolVersion int, records []storage.Record, _ clock.Interval) []byte {
+func readValues(reply []byte, protocolVersion int, _ [][]byte, records []storage.Record, _ clock.Interval) []byte {
 	size := GetValueSize(records)
 	if size > MaxReplySize {
 		return AppendError(reply, protocol.NewLimitError("reply size", size, MaxReplySize))
@@ -31,7 +34,7 @@ func readValues(reply []byte, protocolVersion int, records []storage.Record, _ c
 	return reply
 }
 
-func readExistingCount(reply []byte, _ int, records []storage.Record, _ clock.Interval) []byte {
+func readExistingCount(reply []byte, _ int, _ [][]byte, records []storage.Record, _ clock.Interval) []byte {
 	var count int64
 	for index := range records {
 		if records[index].Exists {
@@ -41,13 +44,37 @@ func readExistingCount(reply []byte, _ int, records []storage.Record, _ clock.In
 	return AppendInteger(reply, count)
 }
 
-func readLength(reply []byte, _ int, records []storage.Record, _ clock.Interval) []byte {
+func readLength(reply []byte, _ int, _ [][]byte, records []storage.Record, _ clock.Interval) []byte {
 	return AppendInteger(reply, int64(len(records[0].Value)))
 }
 
-func readType(reply []byte, _ int, records []storage.Record, _ clock.Interval) []byte {
+func readType(reply []byte, _ int, _ [][]byte, records []storage.Record, _ clock.Interval) []byte {
 	if records[0].Exists {
 		return AppendStatus(reply, "string")
 	}
 	return AppendStatus(reply, "none")
+}
+
+// checkMemorySubcommand accepts only USAGE, the subcommand that has a key.
+func checkMemorySubcommand(arguments [][]byte) error {
+	if len(arguments) > 1 && !bytes.EqualFold(arguments[1], []byte("usage")) {
+		return fmt.Errorf("ERR unknown subcommand '%.128s' of MEMORY", arguments[1])
+	}
+	return nil
+}
+
+// readMemoryUsage appends the size of the key and the stored value. It is exact, so SAMPLES has no effect.
+func readMemoryUsage(reply []byte, protocolVersion int, arguments [][]byte, records []storage.Record, _ clock.Interval) []byte {
+	for option := range slices.Chunk(arguments[3:], 2) {
+		if len(option) < 2 || NormalizeOption(option[0]) != "SAMPLES" {
+			return AppendError(reply, ErrSyntax)
+		}
+		if sampleCount, err := ParseInteger(option[1]); err != nil || sampleCount < 0 {
+			return AppendError(reply, cmp.Or(err, error(ErrSyntax)))
+		}
+	}
+	if !records[0].Exists {
+		return AppendNull(reply, protocolVersion)
+	}
+	return AppendInteger(reply, int64(len(arguments[2])+len(records[0].Value)))
 }

@@ -203,8 +203,8 @@ func Decode(data []byte) (*Request, error) {
 	for index := range request.operations {
 		if request.operations[index].spec.Flags&FlagWrite != 0 {
 			request.IsReadOnly = false
-			request.NeedsVersion9 = request.NeedsVersion9 || request.operations[index].spec.Flags&FlagVersion9 != 0
 		}
+		request.NeedsVersion9 = request.NeedsVersion9 || request.operations[index].spec.Flags&FlagVersion9 != 0
 	}
 	return request, nil
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // Flags classifies a command.
-type Flags uint8
+type Flags uint16
 
 const (
 	// FlagRead marks a command that reads data and changes none.
@@ -27,7 +27,12 @@ const (
 	FlagNested
 	// FlagVersion9 marks a command that nodes of wire version 8 cannot decode.
 	FlagVersion9
+	// flagRewrite marks a command that copies the whole value in order to change a part of it.
+	flagRewrite
 )
+
+// readFunction appends the reply to arguments, which start with the command's name, given one record per key argument.
+type readFunction func(reply []byte, protocol int, arguments [][]byte, records []storage.Record, now clock.Interval) []byte
 
 // Spec describes a command. A command without keys is executed by the server.
 type Spec struct {
@@ -41,8 +46,8 @@ type Spec struct {
 
 	// parse validates the arguments and sets the operation's options.
 	parse func(*operation) error
-	// A command has at most one of read and evaluate. read gets one record per key argument.
-	read func(reply []byte, protocol int, records []storage.Record, now clock.Interval) []byte
+	// A command has at most one of read and evaluate. A local read does not call parse.
+	read readFunction
 	// evaluate appends the reply, or returns an error before it appends or changes anything.
 	evaluate func(*evaluation, *operation) error
 }
@@ -52,6 +57,9 @@ var specs = []*Spec{
 	{"mget", -2, FlagRead | FlagSplit, 1, -1, 1, nil, readValues, nil},
 	{"exists", -2, FlagRead | FlagSplit, 1, -1, 1, nil, readExistingCount, nil},
 	{"strlen", 2, FlagRead, 1, 1, 1, nil, readLength, nil},
+	{"getrange", 4, FlagRead | FlagVersion9, 1, 1, 1, nil, readSubstring, nil},
+	{"substr", 4, FlagRead | FlagVersion9, 1, 1, 1, nil, readSubstring, nil},
+	{"memory", -3, FlagRead | FlagVersion9, 2, 2, 1, nil, readMemoryUsage, nil},
 	{"type", 2, FlagRead, 1, 1, 1, nil, readType, nil},
 	{"ttl", 2, FlagRead, 1, 1, 1, nil, newExpiryReader(unitEX), nil},
 	{"pttl", 2, FlagRead, 1, 1, 1, nil, newExpiryReader(unitPX), nil},
@@ -66,6 +74,8 @@ var specs = []*Spec{
 	{"msetnx", -3, FlagWrite, 1, -1, 2, checkPairs, nil, evaluateMultipleSetIfAbsent},
 	{"getset", 3, FlagWrite, 1, 1, 1, parseGetAndSet, nil, evaluateSet},
 	{"setifunchanged", -5, FlagWrite, 1, 1, 1, parseSetIfUnchanged, nil, evaluateSetIfUnchanged},
+	{"append", 3, FlagWrite | FlagVersion9 | flagRewrite, 1, 1, 1, nil, nil, evaluateAppend},
+	{"setrange", 4, FlagWrite | FlagVersion9 | flagRewrite, 1, 1, 1, parseSetRange, nil, evaluateSetRange},
 	{"del", -2, FlagWrite | FlagSplit, 1, -1, 1, nil, nil, evaluateDelete},
 	{"unlink", -2, FlagWrite | FlagSplit, 1, -1, 1, nil, nil, evaluateDelete},
 	{"getdel", 2, FlagWrite, 1, 1, 1, nil, nil, evaluateGetAndDelete},
@@ -76,6 +86,7 @@ var specs = []*Spec{
 	{"decr", 2, FlagWrite, 1, 1, 1, newIncrementParser(-1), nil, evaluateIncrement},
 	{"incrby", 3, FlagWrite, 1, 1, 1, newIncrementParser(1), nil, evaluateIncrement},
 	{"decrby", 3, FlagWrite, 1, 1, 1, newIncrementParser(-1), nil, evaluateIncrement},
+	{"incrbyfloat", 3, FlagWrite | FlagVersion9, 1, 1, 1, nil, nil, evaluateFloatIncrement},
 	{"increx", -2, FlagWrite, 1, 1, 1, parseBoundedIncrement, nil, evaluateBoundedIncrement},
 
 	{"expire", -3, FlagWrite, 1, 1, 1, newExpireParser(unitEX), nil, evaluateExpire},
@@ -154,6 +165,11 @@ func resolveCommand(arguments [][]byte, isFromClient bool) (*Spec, error) {
 	if spec == nil {
 		return nil, newUnknownCommandError(arguments)
 	}
+	if spec.Name == "memory" {
+		if err := checkMemorySubcommand(arguments); err != nil {
+			return nil, err
+		}
+	}
 	if !MatchesArity(spec.Arity, len(arguments)) {
 		return nil, NewArityError(spec.Name)
 	}
@@ -215,15 +231,21 @@ func (s *Spec) CheckQueueable() error {
 	return nil
 }
 
+// GetReadKeys returns the keys of a command that has FlagRead, and whose arguments match its arity.
+func (s *Spec) GetReadKeys(arguments [][]byte) [][]byte {
+	first, end := s.GetKeyBounds(arguments)
+	return arguments[first:end]
+}
+
 // AppendReadReply appends the reply of a command that has FlagRead and keys, given the unexpired record of each
-// argument after the name. It allocates only to grow reply.
-func (s *Spec) AppendReadReply(reply []byte, protocol int, records []storage.Record, now clock.Interval) []byte {
+// key of GetReadKeys. It allocates only to grow reply.
+func (s *Spec) AppendReadReply(reply []byte, protocol int, arguments [][]byte, records []storage.Record, now clock.Interval) []byte {
 	for index := range records {
 		if err := s.checkEncoding(&records[index]); err != nil {
 			return AppendError(reply, err)
 		}
 	}
-	return s.read(reply, protocol, records, now)
+	return s.read(reply, protocol, arguments, records, now)
 }
 
 // LocateMembershipKey returns the range that stores MembershipKey.

@@ -55,7 +55,7 @@ func computeDigest(record *storage.Record) uint64 {
 }
 
 // readWatches appends the Version and the Digest of each record, and then each expiration time, which earlier releases ignore.
-func readWatches(reply []byte, _ int, records []storage.Record, _ clock.Interval) []byte {
+func readWatches(reply []byte, _ int, _ [][]byte, records []storage.Record, _ clock.Interval) []byte {
 	reply = AppendArrayHeader(reply, 3*len(records))
 	for index := range records {
 		reply = AppendInteger(reply, int64(records[index].Version))

@@ -96,7 +96,7 @@ func (c *connection) updateBulkMode() {
 
 // addBulkRequest makes an exclusive write that waits answer a later command of its slot too, if it can.
 func (t *task) addBulkRequest(request *command.Request, added *part) bool {
-	if !t.isExclusive || !t.isWrite || !command.CanCombine(t.requests[0], request) ||
+	if !t.isExclusive || !t.isWrite || !command.CanCombine(t.requests[0], request) || !request.FitsWorkLimit(len(t.requests)) ||
 		len(t.requests) == maxCombinedCount || len(t.keys)+len(request.Keys) > command.MaxKeyCount || t.size+request.GetSize() > maxCombinedSize ||
 		added.pending.deadline.clientDeadline < t.parts[len(t.parts)-1].pending.deadline.clientDeadline { // After a split, any part can be first.
 		return false

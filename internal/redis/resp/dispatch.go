@@ -115,7 +115,7 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 	case spec.FirstKey == 0 || spec.Flags&command.FlagTransaction != 0:
 		defer c.publishIdentity()
 		return handlers[spec.Name](c, arguments)
-	case spec.Flags&command.FlagRead != 0 && c.readLocally(spec, arguments[1:]):
+	case spec.Flags&command.FlagRead != 0 && c.readLocally(spec, arguments):
 		return nil
 	}
 	request, err := command.Parse(c.protocol, arguments)
@@ -144,7 +144,8 @@ func dropRepeatedOption(spec *command.Spec, arguments [][]byte) [][]byte {
 }
 
 // readLocally answers a read if that needs no waiting. It does not allocate for a few keys.
-func (c *connection) readLocally(spec *command.Spec, keys [][]byte) (isServed bool) {
+func (c *connection) readLocally(spec *command.Spec, arguments [][]byte) (isServed bool) {
+	keys := spec.GetReadKeys(arguments)
 	if len(keys) > command.MaxKeyCount || c.pipeline.hasUnfinishedRequest(keys) {
 		return false
 	}
@@ -168,7 +169,7 @@ func (c *connection) readLocally(spec *command.Spec, keys [][]byte) (isServed bo
 		}
 		start, slot = end, nextSlot
 	}
-	c.output = spec.AppendReadReply(c.output, c.protocol, records, now)
+	c.output = spec.AppendReadReply(c.output, c.protocol, arguments, records, now)
 	c.pipeline.localReadCount.Add(1)
 	if !startedAt.IsZero() {
 		c.recordLocalRead(spec, keys, time.Since(startedAt))

@@ -24,6 +24,8 @@ type prefetcher struct {
 	slots                          [MaxPrefetchCount]topology.Slot
 	keys, values                   [MaxPrefetchCount][]byte
 	lookahead                      protocol.Parser
+	// endIndexes has the endIndex of each command of the batch, at its startIndex.
+	endIndexes [MaxPrefetchCount]uint8
 	// argumentArray backs lookahead.Arguments for all but long commands.
 	argumentArray [MaxPrefetchCount + 1][]byte
 }
@@ -38,7 +40,7 @@ func (p *prefetcher) prepareCommand(arguments [][]byte, following []byte, option
 		}
 		options.PrefetchKeys(p.slots[:p.keyCount], p.keys[:p.keyCount], p.values[:p.keyCount])
 	}
-	p.startIndex, p.endIndex = p.endIndex, p.endIndex+len(arguments)-1
+	p.startIndex, p.endIndex = p.endIndex, int(p.endIndexes[p.endIndex])
 	// One value loads while the command before it runs. Requesting all at once would only stall the processor.
 	for _, value := range p.values[requestedCount:min(p.endIndex+1, p.keyCount)] {
 		cpucache.PrefetchSlice(value)
@@ -48,11 +50,17 @@ func (p *prefetcher) prepareCommand(arguments [][]byte, following []byte, option
 // collectKeys makes a batch of the reads that start with arguments and continue in following.
 func (p *prefetcher) collectKeys(arguments [][]byte, following []byte) {
 	following = following[:min(len(following), maxLookaheadSize)]
-	for p.keyCount = 0; len(arguments) > 1 && p.keyCount+len(arguments)-1 <= len(p.keys); {
-		if spec := command.FindSpec(arguments[0]); spec == nil || spec.Flags&command.FlagRead == 0 || spec.FirstKey == 0 {
+	for p.keyCount = 0; len(arguments) > 1 && p.keyCount < len(p.keys); {
+		spec := command.FindSpec(arguments[0])
+		if spec == nil || spec.Flags&command.FlagRead == 0 || spec.FirstKey == 0 || !command.MatchesArity(spec.Arity, len(arguments)) {
 			break
 		}
-		for _, key := range arguments[1:] {
+		keys := spec.GetReadKeys(arguments)
+		if p.keyCount+len(keys) > len(p.keys) {
+			break
+		}
+		p.endIndexes[p.keyCount] = uint8(p.keyCount + len(keys))
+		for _, key := range keys {
 			p.slots[p.keyCount], p.keys[p.keyCount], p.values[p.keyCount] = topology.HashSlot(key), key, nil
 			p.keyCount++
 		}

@@ -76,7 +76,7 @@ func (s *simulation) findDifferentCopies() string {
 	return ""
 }
 
-// listStoredKeys maps each existing key to its value and version.
+// listStoredKeys maps each existing key to its value, encoding and version.
 func (s *simulation) listStoredKeys(store storage.Store, rangeID topology.RangeID) map[string]string {
 	cursor, err := store.OpenCursor(rangeID, 0)
 	s.requireNoError(err)
@@ -88,7 +88,7 @@ func (s *simulation) listStoredKeys(store storage.Store, rangeID topology.RangeI
 			return keys
 		}
 		if write.Exists {
-			keys[string(write.Key)] = fmt.Sprintf("%s at index %d", write.Value, write.Version)
+			keys[string(write.Key)] = fmt.Sprintf("%q with encoding %d at index %d", write.Value, write.Encoding, write.Version)
 		}
 	}
 }

@@ -1,0 +1,63 @@
+package command
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+func readSubstring(reply []byte, _ int, arguments [][]byte, records []storage.Record, _ clock.Interval) []byte {
+	start, startErr := ParseInteger(arguments[2])
+	last, lastErr := ParseInteger(arguments[3])
+	if err := cmp.Or(startErr, lastErr); err != nil {
+		return AppendError(reply, err)
+	}
+	if start < 0 && start > last {
+		return AppendBulk(reply, "")
+	}
+	size := int64(len(records[0].Value))
+	resolveOffset := func(offset int64) int64 {
+		if offset < 0 {
+			return max(size+offset, 0)
+		}
+		return offset
+	}
+	end := min(resolveOffset(last), size-1) + 1
+	return AppendBulk(reply, records[0].Value[min(resolveOffset(start), end):end])
+}
+
+func evaluateAppend(e *evaluation, o *operation) error {
+	return e.writeSubstring(o, int64(len(e.getRecord(o).Value)), o.arguments[2])
+}
+
+func parseSetRange(o *operation) (err error) {
+	if o.offset, err = ParseInteger(o.arguments[2]); o.offset < 0 {
+		return Error("ERR offset is out of range")
+	}
+	return err
+}
+
+func evaluateSetRange(e *evaluation, o *operation) error {
+	if len(o.arguments[3]) > 0 {
+		return e.writeSubstring(o, o.offset, o.arguments[3])
+	}
+	e.reply = AppendInteger(e.reply, int64(len(e.getRecord(o).Value)))
+	return nil
+}
+
+// writeSubstring pads the value with zero bytes up to offset.
+func (e *evaluation) writeSubstring(o *operation, offset int64, substring []byte) error {
+	if offset > int64(MaxValueSize-len(substring)) {
+		return fmt.Errorf("ERR string exceeds maximum allowed size of %d bytes", MaxValueSize)
+	}
+	record := e.getRecord(o)
+	value := make([]byte, max(len(record.Value), int(offset)+len(substring)))
+	copy(value, record.Value)
+	copy(value[offset:], substring)
+	e.work += len(value)
+	e.setValue(o.keyIndexes[0], value, record.ExpiresAt)
+	e.reply = AppendInteger(e.reply, int64(len(value)))
+	return nil
+}

@@ -1,0 +1,55 @@
+package command
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSubstringCommands(t *testing.T) {
+	testStore{}.runScript(t, testTime, `
+		GETRANGE a 0 -1 => $0
+		APPEND a hello => :5
+		PEXPIREAT a 2000000 => :1
+		SETRANGE a 4 -world => :10
+		GETRANGE a 2 -3 => $6 ll-wor
+		SUBSTR a -100 1 => $2 he
+		GETRANGE a -1 -2 => $0
+		GETRANGE a 0 x => -ERR value is not an integer or out of range
+		SETRANGE a -1 x => -ERR offset is out of range
+		SETRANGE a 9223372036854775807 x => -ERR string exceeds maximum allowed size of 1048576 bytes
+		MEMORY USAGE a SAMPLES 0 => :11
+		MEMORY USAGE absent => $-1
+		MEMORY STATS => -ERR unknown subcommand 'STATS' of MEMORY
+		SETRANGE a 1048575 x => :1048576
+		APPEND a x => -ERR string exceeds maximum allowed size of 1048576 bytes
+		PEXPIRETIME a => :2000000`)
+}
+
+func TestFloatIncrement(t *testing.T) {
+	testStore{}.runScript(t, testTime, `
+		INCRBYFLOAT a -1e-4000 => $1 0
+		INCRBYFLOAT a 0.1 => $3 0.1
+		INCRBYFLOAT a 0.2 => $3 0.3
+		INCRBYFLOAT a 9.97e1 => $3 100
+		INCRBYFLOAT a inf => -ERR increment would produce NaN or Infinity
+		INCRBYFLOAT a nan => -ERR value is not a valid float
+		INCRBYFLOAT a 1e5000 => -ERR value is not a valid float
+		INCR a => :101`)
+}
+
+func TestTransactionAboveWorkLimitChangesNothing(t *testing.T) {
+	commands := slices.Repeat([][][]byte{splitArguments("SETRANGE a 1048575 x")}, 1000)
+	request, err := ParseTransaction(2, nil, commands)
+	require.NoError(t, err)
+	store := testStore{}
+	require.Equal(t, "-"+errTooMuchWork.Error(), store.execute(t, request, testTime))
+	require.Empty(t, store)
+}
+
+func TestNewReadInTransactionNeedsVersion9(t *testing.T) {
+	logged, err := NewLoggedRead(parseLine(t, "GETRANGE a 0 1"))
+	require.NoError(t, err)
+	require.True(t, logged.NeedsVersion9)
+}

@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+// sequentialTemplates has the commands that the model of integer registers cannot describe. The word id is a new number.
+var sequentialTemplates = []string{
+	"APPEND {s}text id", "SETRANGE {s}text 3 id", "GETRANGE {s}text 0 -1", "SUBSTR {s}text -6 -1", "MEMORY USAGE {s}text",
+	"INCRBYFLOAT {s}float 0.25",
+}
+
+// sequentialClient is the only client of its keys, and repeats each command at random nodes until it succeeds. Writes use
+// ONCE, so every reply must equal that of an evaluation of records.
+type sequentialClient struct {
+	*simulation
+	records       map[string]storage.Record
+	answeredCount int
+	isStopped     bool
+}
+
+func (c *sequentialClient) startNextCommand() {
+	line := strings.ReplaceAll(drawElement(c.random, sequentialTemplates...), " id", fmt.Sprint(" ", c.answeredCount))
+	if command.FindSpec([]byte(strings.Fields(line)[0])).Flags&command.FlagWrite != 0 {
+		line = fmt.Sprintf("ONCE {s}%d 86400 %s", c.answeredCount, line)
+	}
+	request := c.parseRequest(line)
+	var records []storage.Record
+	for _, key := range request.Keys {
+		records = append(records, c.records[string(key)])
+	}
+	expected := request.Evaluate(records, clock.Interval{Earliest: 1, Latest: 1})
+	for _, write := range expected.Writes {
+		c.records[string(write.Key)] = write.Record
+	}
+	c.repeatCommand(line, c.answeredCount, request.ConvertReply(expected.Reply))
+}
+
+func (c *sequentialClient) parseRequest(line string) *command.Request {
+	request, err := command.Parse(2, bytes.Fields([]byte(line)))
+	c.requireNoError(err)
+	return request
+}
+
+func (c *sequentialClient) repeatCommand(line string, commandIndex int, expectedReply []byte) {
+	if c.isStopped || c.answeredCount != commandIndex {
+		return
+	}
+	c.schedule(c.leasePeriod/2, func() { c.repeatCommand(line, commandIndex, expectedReply) })
+	p, request := drawElement(c.random, c.nodes...).process, c.parseRequest(line)
+	if p == nil {
+		return
+	}
+	p.callEngine(localSource, func() {
+		p.engine.Submit(request, func(reply []byte, _ bool) {
+			if reply = request.ConvertReply(reply); c.answeredCount != commandIndex || classifyReply(string(reply)) != succeeded {
+				return
+			}
+			if !bytes.Equal(reply, expectedReply) {
+				c.failf("wrong-reply", "%s at node %d has the reply %q, expected %q", line, p.node.id, reply, expectedReply)
+			}
+			c.answeredCount++
+			c.schedule(c.commandInterval, c.startNextCommand)
+		})
+	})
+}
+
+func TestSequentialClientUnderFaults(t *testing.T) {
+	runSeeds(t, max(*seedCount/20, 1), func(seed uint64) {
+		chosen := drawSettings(seed)
+		if chosen.exceedsAssumptions || chosen.hasWrongClocks { // Either may lose an id-key.
+			return
+		}
+		result := runScript(seed, getTraceOutput(), chosen, func(s *simulation) {
+			client := sequentialClient{simulation: s, records: map[string]storage.Record{}}
+			client.startNextCommand()
+			s.runRandomFaults()
+			expectedCount := client.answeredCount + 20
+			s.waitUntil("no-progress", s.getConvergenceTimeout(), func() string {
+				return chooseValue(client.answeredCount < expectedCount, "the sequential client gets no replies", "")
+			})
+			client.isStopped = true
+			s.waitUntil("not-converged", s.getConvergenceTimeout(), s.findDifferentCopies)
+		})
+		assert.Nil(t, result.Violation, "seed %d", seed)
+	})
+}
