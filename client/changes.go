@@ -26,8 +26,10 @@ type Cursor []byte
 // Change is one write of one key.
 type Change struct {
 	Key string
-	// Value is nil if the key was deleted, or has expired.
+	// Value is nil if the key was deleted, has expired, or is a hash.
 	Value []byte
+	// Fields has all fields of a hash after the write, and is nil for any other change.
+	Fields map[string][]byte
 	// ExpiresAt is zero if the key has no expiry.
 	ExpiresAt time.Time
 	// Time is no later than the first instant at which a client could see the write.
@@ -131,7 +133,9 @@ func convertChanges(changes []changestream.Change) (converted []Change) {
 		if isIDKey(change.Key) {
 			continue
 		}
-		if source.Exists {
+		if source.IsHash() {
+			change.Fields = copyFields(source.Value)
+		} else if source.Exists {
 			change.Value = append([]byte{}, source.Value...)
 		}
 		if source.ExpiresAt != 0 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 var (
@@ -31,7 +32,12 @@ type Record struct {
 	Exists     bool
 	// IsUnchanged marks a record without Value, in a whole snapshot, of a key that was not written since the range's cursor.
 	IsUnchanged bool
+	// Encoding is storage.PlainString, or storage.PlainHash if Value is a valid hashvalue.Hash.
+	Encoding storage.Encoding
 }
+
+// IsHash reports whether Value is a hashvalue.Hash.
+func (r *Record) IsHash() bool { return r.Encoding == storage.PlainHash }
 
 // Change is one write of one key.
 type Change struct {

@@ -165,7 +165,7 @@ func (c *Client) GetKeyPatterns() (patterns []string) {
 }
 
 func (c *Client) newRequest(match string) Request {
-	return Request{ClusterID: c.GetClusterID(), KeyPatterns: c.initial.KeyPatterns, Match: []byte(match), ComparesEpochs: true, MarksInexactTimes: true}
+	return Request{ClusterID: c.GetClusterID(), KeyPatterns: c.initial.KeyPatterns, Match: []byte(match), ComparesEpochs: true, MarksInexactTimes: true, AcceptsHashes: true}
 }
 
 func (c *Client) newCursor() *Cursor {

@@ -7,6 +7,7 @@ import (
 	"github.com/leasekv/leasekv/internal/base/wire"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/field"
+	"github.com/leasekv/leasekv/internal/redis/hashvalue"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
@@ -40,6 +41,8 @@ type Request struct {
 	ComparesEpochs bool `json:"compare_epochs,omitempty"`
 	// MarksInexactTimes asks for Change.IsTimeInexact.
 	MarksInexactTimes bool `json:"mark_inexact_times,omitempty"`
+	// AcceptsHashes is set by a reader that can decode a hash. Any other response ends before its first hash.
+	AcceptsHashes bool `json:"hashes,omitempty"`
 }
 
 // ClusterReply is a node's view of its cluster.
@@ -105,17 +108,17 @@ const (
 	frameFlagLimit
 )
 
-// ConvertWrite returns a record that aliases write. A Record holds only a plain string, so any other encoding is an error.
+// ConvertWrite returns a record that aliases write. An encoding that a Record cannot have is an error.
 func ConvertWrite(write storage.Write) (Record, error) {
-	if err := write.CheckPlainString(); err != nil {
-		return Record{}, err
+	if !write.Encoding.IsSupported() {
+		return Record{}, storage.UnsupportedEncodingError(write.Encoding)
 	}
-	return Record{Key: write.Key, Value: write.Value, ExpiresAt: Time(write.ExpiresAt), Exists: write.Exists}, nil
+	return Record{Key: write.Key, Value: write.Value, ExpiresAt: Time(write.ExpiresAt), Exists: write.Exists, Encoding: write.Encoding}, nil
 }
 
 // AppendTo appends the encoding of r. After Frame.AppendTo, that adds r to the frame's Records.
 func (r *Record) AppendTo(buffer []byte) []byte {
-	return field.AppendWrite(append(buffer, byte(wire.EncodeBool(r.IsUnchanged))), &storage.Write{Key: r.Key, Record: storage.Record{Value: r.Value, ExpiresAt: int64(r.ExpiresAt), Exists: r.Exists}})
+	return field.AppendWrite(append(buffer, byte(wire.EncodeBool(r.IsUnchanged))), &storage.Write{Key: r.Key, Record: storage.Record{Value: r.Value, ExpiresAt: int64(r.ExpiresAt), Exists: r.Exists, Encoding: r.Encoding}})
 }
 
 // AppendTo appends the encoding of f. In a response, its length precedes it as four little-endian bytes.
@@ -169,6 +172,9 @@ func (d *frameDecoder) readRange() topology.RangeID {
 func (d *frameDecoder) readRecord() Record {
 	isUnchanged := d.ReadBool()
 	record, err := ConvertWrite(field.ReadWrite(&d.Reader, 0))
+	if record.IsHash() {
+		_, err = hashvalue.Parse(record.Value)
+	}
 	if err != nil {
 		d.Fail()
 	}

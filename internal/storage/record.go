@@ -3,19 +3,18 @@ package storage
 import "fmt"
 
 // Encoding identifies the data type and the codec of a value. Logs, snapshots and stores carry it without interpreting it.
-// Its values are part of the disk and wire formats.
+// Its values are part of the disk and wire formats. The low four bits are the type, and the high four are reserved for a codec.
 type Encoding uint8
 
-// PlainString is an uncompressed string. It takes no space in any format, and is the only encoding before cluster version 9.
-const PlainString Encoding = 0
+const (
+	// PlainString is an uncompressed string. It takes no space in any format, and is the only encoding before cluster version 9.
+	PlainString Encoding = 0
+	// PlainHash is an uncompressed hashvalue.Hash.
+	PlainHash Encoding = 1
+)
 
-// CheckPlainString returns an error unless Value is an uncompressed string.
-func (r Record) CheckPlainString() error {
-	if r.Encoding != PlainString {
-		return UnsupportedEncodingError(r.Encoding)
-	}
-	return nil
-}
+// IsSupported reports whether this release can interpret a value with the encoding.
+func (e Encoding) IsSupported() bool { return e <= PlainHash }
 
 // UnsupportedEncodingError reports a value whose encoding the caller cannot interpret.
 type UnsupportedEncodingError Encoding

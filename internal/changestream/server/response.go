@@ -26,6 +26,7 @@ type response struct {
 	writer    http.ResponseWriter
 	buffer    []byte
 	hasFailed bool // The client has disconnected, or has lost its role.
+	hasHash   bool // A selected write is a hash.
 	isAborted atomic.Bool
 }
 
@@ -61,6 +62,13 @@ func (r *response) checkPermissions() error {
 	return nil
 }
 
+// selectWrite is isSelected for a write that the caller then adds to a frame.
+func (r *response) selectWrite(write *storage.Write) bool {
+	isSelected := r.isSelected(write)
+	r.hasHash = r.hasHash || isSelected && write.Encoding == storage.PlainHash
+	return isSelected
+}
+
 func (r *response) isSelected(write *storage.Write) bool {
 	key := write.Key
 	return (!r.request.IsDeletesOnly || !write.Exists) && string(key) != command.MembershipKey && (r.user == nil || r.user.IsAllowed(key, false)) &&
@@ -85,6 +93,9 @@ func (r *response) sendFrame(frame *changestream.Frame, encodedRecords []byte) (
 	defer func() { r.hasFailed = err != nil }()
 	if err := r.checkPermissions(); err != nil {
 		return err
+	}
+	if r.hasHash && !r.request.AcceptsHashes {
+		return errReaderLacksHashes
 	}
 	r.buffer = frame.AppendTo(append(r.buffer[:0], 0, 0, 0, 0))
 	binary.LittleEndian.PutUint32(r.buffer, uint32(len(r.buffer)-4+len(encodedRecords)))

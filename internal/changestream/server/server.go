@@ -60,6 +60,7 @@ type Server struct {
 	responses    *semaphore.Weighted
 	snapshotRate *rate.Limiter
 	snapshots    snapshotResponses
+	oldReaders   oldReaders
 }
 
 // New returns the server of node.
@@ -117,6 +118,9 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 	if err := r.checkPermissions(); err != nil {
 		return http.StatusForbidden, err
 	}
+	if s.oldReaders.isRefused(r) {
+		return http.StatusBadRequest, errReaderLacksHashes
+	}
 	weight, serve := int64(1), func(r *response) error { return s.serveChanges(request.Context(), r) }
 	if request.URL.Path == changestream.SnapshotPath {
 		weight, serve = snapshotWeight, s.serveSnapshots
@@ -127,7 +131,9 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 	defer s.responses.Release(weight)
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	s.extendRetention(r)
-	if err := serve(r); err != nil && !r.hasFailed {
+	if err := serve(r); errors.Is(err, errReaderLacksHashes) {
+		s.oldReaders.addResponse(r)
+	} else if err != nil && !r.hasFailed {
 		s.options.Logger.Warn("a response of the change stream failed", "path", request.URL.Path, "error", err)
 	}
 	return 0, nil
@@ -144,7 +150,7 @@ func (s *Server) extendRetention(r *response) {
 }
 
 func (s *Server) serveChanges(ctx context.Context, r *response) (err error) {
-	follower := NewFollower(s.node, s.options.Log, r.request.Cursors, r.isSelected)
+	follower := NewFollower(s.node, s.options.Log, r.request.Cursors, r.selectWrite)
 	follower.IncludesDeadlines, follower.SettlesProofs = r.request.IncludesDeadlines, r.request.IncludesDeadlines && !r.request.IsDeletesOnly
 	follower.ComparesEpochs, follower.MarksInexactTimes = r.request.ComparesEpochs, r.request.MarksInexactTimes
 	follower.MarkMovedRanges(r.request.MovedRanges)

@@ -36,7 +36,7 @@ func (p Proof) DescribeSnapshot(frame *changestream.Frame, opened replica.Snapsh
 func ConvertSnapshotWrite(opened replica.Snapshot, write storage.Write) (changestream.Record, error) {
 	record, err := changestream.ConvertWrite(write)
 	if write.Exists && write.Version <= opened.KnownIndex {
-		record.Value, record.IsUnchanged = nil, true
+		record.Value, record.Encoding, record.IsUnchanged = nil, storage.PlainString, true
 	}
 	return record, err
 }
@@ -85,7 +85,7 @@ func (s *Server) sendRecords(r *response, opened replica.Snapshot, records []byt
 		if !isValid {
 			return r.sendFrame(&changestream.Frame{IsSnapshotEnd: true}, records)
 		}
-		if (write.Exists || opened.IsIncremental) && r.isSelected(&write) {
+		if (write.Exists || opened.IsIncremental) && r.selectWrite(&write) {
 			record, err := ConvertSnapshotWrite(opened, write)
 			if err != nil {
 				return err

@@ -170,10 +170,10 @@ func TestDamageToAnyObjectIsRefusedBeforeWrites(t *testing.T) {
 }
 
 func TestLaterFormatVersionIsRefused(t *testing.T) {
-	content, err := (&manifest{FormatVersion: formatVersion + 1}).encodeContent()
+	content, err := (&manifest{FormatVersion: hashFormatVersion + 1}).encodeContent()
 	require.NoError(t, err)
 	_, err = decodeManifest(content)
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 }
 
 func FuzzDecodeRecords(f *testing.F) {

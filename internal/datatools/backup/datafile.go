@@ -9,6 +9,8 @@ import (
 	"github.com/leasekv/leasekv/internal/base/wire"
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/datatools/objectstore"
+	"github.com/leasekv/leasekv/internal/redis/hashvalue"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // dataFileSize is the uncompressed size at which a data file ends. A file is verified whole before any record is used.
@@ -19,14 +21,18 @@ type recordKind uint8
 const (
 	recordDeleted recordKind = iota
 	recordValue
-	// recordUnchanged has the value of the key's previous recordValue.
+	// recordUnchanged has the value of the key's previous recordValue or recordHash.
 	recordUnchanged
+	// recordHash is recordValue for a hash. It needs hashFormatVersion.
+	recordHash
 )
 
 func getRecordKind(record changestream.Record) recordKind {
 	switch {
 	case record.IsUnchanged:
 		return recordUnchanged
+	case record.IsHash():
+		return recordHash
 	case record.Exists:
 		return recordValue
 	default:
@@ -48,7 +54,8 @@ func appendRecord(buffer []byte, record storedRecord) []byte {
 // dataFile is an object with records.
 type dataFile struct {
 	objectReference
-	RecordCount int `json:"record_count"`
+	RecordCount int  `json:"record_count"`
+	HasHash     bool `json:"has_hash,omitempty"`
 	// stored is closed once objectReference is set, in the process that writes the file.
 	stored chan struct{}
 }
@@ -68,7 +75,13 @@ func (f *dataFile) decodeRecords(content []byte, visitRecord recordVisitor) erro
 		record.time, record.ExpiresAt = changestream.Time(reader.ReadUvarint()), changestream.Time(reader.ReadUvarint())
 		record.Key, record.Value = reader.ReadBytes(), reader.ReadBytes()
 		record.Exists, record.IsUnchanged = kind != recordDeleted, kind == recordUnchanged
-		if reader.GetError() != nil || kind > recordUnchanged || reader.HasMore() != (index < f.RecordCount-1) {
+		if kind == recordHash {
+			record.Encoding = storage.PlainHash
+			if _, err := hashvalue.Parse(record.Value); err != nil {
+				reader.Fail()
+			}
+		}
+		if reader.GetError() != nil || kind > recordHash || reader.HasMore() != (index < f.RecordCount-1) {
 			return fmt.Errorf("%w: %s has an invalid record at index %d of %d", ErrDamaged, f.Name, index, f.RecordCount)
 		}
 		if err := visitRecord(index, record); err != nil {
@@ -111,6 +124,7 @@ type segmentBuilder struct {
 	uploader    *uploader
 	content     *[]byte
 	recordCount int
+	hasHash     bool
 }
 
 func (b *segmentBuilder) addRecord(record storedRecord) {
@@ -118,7 +132,7 @@ func (b *segmentBuilder) addRecord(record storedRecord) {
 		b.content = bufferPool.Get().(*[]byte)
 		*b.content = (*b.content)[:0]
 	}
-	b.recordCount++
+	b.recordCount, b.hasHash = b.recordCount+1, b.hasHash || record.IsHash()
 	if *b.content = appendRecord(*b.content, record); len(*b.content) >= dataFileSize {
 		b.finishFile()
 	}
@@ -126,8 +140,8 @@ func (b *segmentBuilder) addRecord(record storedRecord) {
 
 // finishFile blocks while transferCount uploads are in progress.
 func (b *segmentBuilder) finishFile() {
-	file, content, u := &dataFile{RecordCount: b.recordCount, stored: make(chan struct{})}, b.content, b.uploader
-	b.Files, b.content, b.recordCount = append(b.Files, file), nil, 0
+	file, content, u := &dataFile{RecordCount: b.recordCount, HasHash: b.hasHash, stored: make(chan struct{})}, b.content, b.uploader
+	b.Files, b.content, b.recordCount, b.hasHash = append(b.Files, file), nil, 0, false
 	u.group.Go(func() (err error) {
 		defer bufferPool.Put(content)
 		if file.objectReference, err = u.writeObject(u.ctx, "data", *content); err == nil {

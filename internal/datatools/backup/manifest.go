@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	formatVersion = 1
-	manifestName  = "manifest"
+	// A backup has formatVersion until its first hash, so that earlier releases read it for as long as they can.
+	formatVersion, hashFormatVersion = 1, 2
+	manifestName                     = "manifest"
 )
 
 // ErrDamaged marks an object that is missing, or differs from what was written.
@@ -85,8 +86,8 @@ func decodeManifest(content []byte) (*manifest, error) {
 	}
 	m := new(manifest)
 	err := json.Unmarshal(document, m)
-	if m.FormatVersion != formatVersion {
-		return nil, refusalError{fmt.Errorf("the backup has format version %d, and this release reads version %d", m.FormatVersion, formatVersion)}
+	if m.FormatVersion != formatVersion && m.FormatVersion != hashFormatVersion {
+		return nil, refusalError{fmt.Errorf("the backup has format version %d, and this release reads versions %d and %d", m.FormatVersion, formatVersion, hashFormatVersion)}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, manifestName, err)
@@ -123,6 +124,9 @@ func updateManifest(ctx context.Context, store objectstore.Store, change func(*m
 // appendSegments adds the segments that precede cursor. A snapshot skips changes, so it ends the last window.
 func (m *manifest) appendSegments(segments []segment, cursor *changestream.Cursor) {
 	for _, next := range segments {
+		if slices.ContainsFunc(next.Files, func(file *dataFile) bool { return file.HasHash }) {
+			m.FormatVersion = hashFormatVersion
+		}
 		m.LastSequence++
 		next.Sequence = m.LastSequence
 		if m.Segments = append(m.Segments, next); next.Kind != kindChanges {

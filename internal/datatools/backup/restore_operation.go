@@ -44,11 +44,14 @@ func (o *restoreOperation) predictOutcome() error {
 }
 
 func (o *restoreOperation) AppendCommand(buffer []byte, _ bool) []byte {
-	argumentCount := 5
+	name, argumentCount := "SETIFUNCHANGED", 5
+	if o.record.IsHash() {
+		name = "HSETIFUNCHANGED"
+	}
 	if o.record.Exists {
 		argumentCount++
 	}
-	buffer = protocol.AppendBulk(protocol.AppendHeader(buffer, protocol.KindArray, argumentCount), "SETIFUNCHANGED")
+	buffer = protocol.AppendBulk(protocol.AppendHeader(buffer, protocol.KindArray, argumentCount), name)
 	buffer = protocol.AppendBulk(buffer, o.record.Key)
 	for _, number := range []uint64{o.existingIndex, o.absentIndex, uint64(o.record.ExpiresAt)} {
 		buffer = protocol.AppendBulk(buffer, strconv.FormatUint(number, 10))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/datatools/jsonlines"
+	"github.com/leasekv/leasekv/internal/redis/hashvalue"
 )
 
 const (
@@ -38,7 +39,9 @@ func (o KeyOutcome) String() string {
 	if o.Cause != "" {
 		return text + ": " + o.Cause
 	}
-	if value := o.Record.Value; len(value) > maxShownValueSize {
+	if value := o.Record.Value; o.Record.IsHash() {
+		text += fmt.Sprintf(" = a hash (%d fields, %d bytes)", hashvalue.Hash(value).CountFields(), len(value))
+	} else if len(value) > maxShownValueSize {
 		text += fmt.Sprintf(" = %q... (%d bytes)", value[:maxShownValueSize], len(value))
 	} else if o.Record.Exists {
 		text += fmt.Sprintf(" = %q", value)

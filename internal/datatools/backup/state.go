@@ -134,6 +134,7 @@ func (r *stateReader) hasExpired(record changestream.Record) bool {
 func (r *stateReader) addRecord(address recordAddress, record changestream.Record) error {
 	kind, digest := getRecordKind(record), xxh3.Hash128Seed(record.Value, r.digestSeed)
 	digest.Lo += uint64(record.ExpiresAt) // In the seed, it could cancel a change of a short value.
+	digest.Hi += uint64(record.Encoding)
 	if r.hasExpired(record) {
 		kind = recordDeleted
 	}
@@ -185,7 +186,7 @@ func (r *stateReader) visitKeys(ctx context.Context, visitKey func(key []byte, s
 			if r.isBeforeSnapshot(key, state.latestAddress) {
 				state.latestKind = recordDeleted
 			}
-			if state.isInBackup() && state.valueKind != recordValue {
+			if state.isInBackup() && state.valueKind != recordValue && state.valueKind != recordHash {
 				return fmt.Errorf("%w: it lacks the value of key %.200q", ErrDamaged, key)
 			}
 			if state.isInBackup() || state.isLive {

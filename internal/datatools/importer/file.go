@@ -95,6 +95,9 @@ func (s *FileSource) readBatches(ctx context.Context, checkpoint *Checkpoint, ad
 		}
 		for _, next := range items {
 			encoded = wire.AppendUvarints(wire.AppendBytes(wire.AppendBytes(encoded[:0], next.Key), next.Value), uint64(next.ExpiresAt))
+			if next.IsHash() { // The positions of strings stay those of earlier releases.
+				encoded = append(encoded, byte(next.Encoding))
+			}
 			_, _ = hash.Write(encoded) // A Hasher never fails.
 		}
 		itemCount += len(items)

@@ -12,10 +12,24 @@ import (
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/leasekv/leasekv/internal/redis/hashvalue"
 )
 
 func hasReplacementCharacter(content []byte) bool {
 	return bytes.Contains(content, []byte(string(utf8.RuneError))) && utf8.Valid(content) // Other content was Base64.
+}
+
+func (i *item) hasUndecodedText() bool {
+	if !i.IsHash() {
+		return hasReplacementCharacter(i.Key) || hasReplacementCharacter(i.Value)
+	}
+	for name, value := range hashvalue.Hash(i.Value).IterateFields {
+		if hasReplacementCharacter(name) || hasReplacementCharacter(value) {
+			return true
+		}
+	}
+	return hasReplacementCharacter(i.Key)
 }
 
 // decodeText also reports whether a decoder applies, which turns invalid input into U+FFFD.

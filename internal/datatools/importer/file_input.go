@@ -89,7 +89,7 @@ func (f *inputFile) readItems() (items []item, err error) {
 	items, err = f.readBatch()
 	for index := range items {
 		next := &items[index]
-		if next.fileName = f.name; f.isDecoded && (hasReplacementCharacter(next.Key) || hasReplacementCharacter(next.Value)) {
+		if next.fileName = f.name; f.isDecoded && next.hasUndecodedText() {
 			next.err = errUndecodable
 		}
 	}

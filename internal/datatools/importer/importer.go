@@ -261,7 +261,11 @@ func (o *setOperation) AppendCommand(buffer []byte, mayHaveRun bool) []byte {
 			options = append(options, "GET")
 		}
 	}
-	buffer = protocol.AppendBulk(protocol.AppendHeader(buffer, protocol.KindArray, 3+len(options)), "SET")
+	name := "SET"
+	if o.IsHash() {
+		name = "SETHASH"
+	}
+	buffer = protocol.AppendBulk(protocol.AppendHeader(buffer, protocol.KindArray, 3+len(options)), name)
 	buffer = protocol.AppendBulk(protocol.AppendBulk(buffer, o.Key), o.Value)
 	for _, option := range options {
 		buffer = protocol.AppendBulk(buffer, option)
@@ -271,6 +275,8 @@ func (o *setOperation) AppendCommand(buffer []byte, mayHaveRun bool) []byte {
 
 func (o *setOperation) HandleReply(reply *protocol.Reply, mayHaveRun bool) bool {
 	switch {
+	case reply.HasErrorCode("WRONGTYPE"): // The option GET has found an existing key of another type.
+		o.countOutcome(Counts{Skipped: 1})
 	case reply.Kind == protocol.KindError:
 		o.rejectItem(protocol.Error(reply.Data))
 	case o.isCheckingExpiry && reply.Integer == 0:

@@ -20,7 +20,7 @@ import (
 
 const redisTimeout = 10 * time.Second
 
-// RedisSource reads the string keys of a Redis or Valkey server, or of the cluster that it belongs to.
+// RedisSource reads the strings and hashes of a Redis or Valkey server, or of the cluster that it belongs to.
 type RedisSource struct {
 	options       *redis.Options
 	reportWarning func(message string)

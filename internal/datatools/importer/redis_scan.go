@@ -12,6 +12,8 @@ import (
 
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/hashvalue"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // The replies of PTTL and PEXPIRETIME that are not times.
@@ -25,6 +27,8 @@ type keyScanner struct {
 	client *redis.Client
 	// hasAbsoluteExpiry is set if the server has PEXPIRETIME, as Redis does from version 7.
 	hasAbsoluteExpiry bool
+	// lacksFieldExpiry is set once the server has not known HPTTL.
+	lacksFieldExpiry bool
 }
 
 func newKeyScanner(ctx context.Context, client *redis.Client, reportWarning func(message string)) (*keyScanner, error) {
@@ -40,7 +44,7 @@ func newKeyScanner(ctx context.Context, client *redis.Client, reportWarning func
 	err = client.PExpireTime(ctx, "").Err()
 	// A server checks the command before the key, so a denial of the key shows that the user may run the command.
 	isKeyDenied := redis.HasErrorPrefix(err, "NOPERM") && strings.Contains(err.Error(), "permissions to access")
-	return &keyScanner{client, err == nil || isKeyDenied || redis.HasErrorPrefix(err, "MOVED")}, nil
+	return &keyScanner{client: client, hasAbsoluteExpiry: err == nil || isKeyDenied || redis.HasErrorPrefix(err, "MOVED")}, nil
 }
 
 // loadDataVersion returns a text that every write changes, or the empty string if the server has no such counter. A
@@ -67,6 +71,9 @@ func (s *keyScanner) scanPage(ctx context.Context, cursor uint64, addBatch func(
 	if err := executePipeline(ctx, pipeline); err != nil {
 		return 0, err
 	}
+	if err := s.measureHashes(ctx, keys, lengths); err != nil {
+		return 0, err
+	}
 	for len(keys) > 0 {
 		var count int
 		for size := int64(0); count < len(keys) && size < maxBatchSize; count++ {
@@ -87,7 +94,7 @@ func (s *keyScanner) scanPage(ctx context.Context, cursor uint64, addBatch func(
 func (s *keyScanner) fetchItems(ctx context.Context, keys []string, lengths []*redis.IntCmd) ([]item, error) {
 	type keyReplies struct {
 		dataType *redis.StatusCmd
-		value    *redis.StringCmd
+		getValue func() ([]byte, error)
 		expiry   *redis.Cmd
 	}
 	expiryCommand := "PTTL"
@@ -102,10 +109,15 @@ func (s *keyScanner) fetchItems(ctx context.Context, keys []string, lengths []*r
 			replies[index].dataType = pipeline.Type(ctx, key)
 		case err != nil:
 			items[index].err = err
+		case isHashLength(lengths[index]) && length > maxSourceHashMemory:
+			items[index].err = newSizeError("hash", int(length), hashvalue.MaxSize)
+		case isHashLength(lengths[index]):
+			items[index].Encoding = storage.PlainHash
+			replies[index].getValue, replies[index].expiry = requestHash(ctx, pipeline, key), pipeline.Do(ctx, expiryCommand, key)
 		case length > command.MaxValueSize:
 			items[index].err = newSizeError("value", int(length), command.MaxValueSize)
 		default:
-			replies[index].value, replies[index].expiry = pipeline.Get(ctx, key), pipeline.Do(ctx, expiryCommand, key)
+			replies[index].getValue, replies[index].expiry = pipeline.Get(ctx, key).Bytes, pipeline.Do(ctx, expiryCommand, key)
 		}
 	}
 	if err := executePipeline(ctx, pipeline); err != nil {
@@ -113,9 +125,12 @@ func (s *keyScanner) fetchItems(ctx context.Context, keys []string, lengths []*r
 	}
 	for index, reply := range replies {
 		if next := &items[index]; reply.dataType != nil {
-			next.err = fmt.Errorf("the type is %q, and only strings can be imported", reply.dataType.Val())
-		} else if reply.value != nil && !errors.Is(reply.value.Err(), redis.Nil) {
-			value, valueErr := reply.value.Bytes()
+			next.err = fmt.Errorf("the type is %q, and only strings and hashes can be imported", reply.dataType.Val())
+		} else if reply.getValue != nil {
+			value, valueErr := reply.getValue()
+			if errors.Is(valueErr, redis.Nil) {
+				continue
+			}
 			expiry, expiryErr := reply.expiry.Int64()
 			next.Value, next.Exists, next.err = value, expiry != replyNoKey, cmp.Or(valueErr, expiryErr)
 			if expiry >= 0 && s.hasAbsoluteExpiry {
@@ -124,6 +139,9 @@ func (s *keyScanner) fetchItems(ctx context.Context, keys []string, lengths []*r
 				next.ttlMilliseconds, next.ttlReadAt = max(expiry, 1), time.Now()
 			}
 		}
+	}
+	if err := s.rejectExpiringFields(ctx, items); err != nil {
+		return nil, err
 	}
 	return items, s.refreshTimesToLive(ctx, items)
 }

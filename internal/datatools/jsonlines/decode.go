@@ -10,9 +10,10 @@ import (
 	"unicode/utf8"
 
 	"github.com/leasekv/leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
-var memberNames = []string{"key", "key_base64", "value", "value_base64", "expires_at"}
+var memberNames = []string{"key", "key_base64", "value", "value_base64", "fields", "fields_base64", "expires_at"}
 
 // ParseRecord parses one line, which must describe an existing key. It ignores unknown members. The result does not alias line.
 func ParseRecord(line []byte) (changestream.Record, error) {
@@ -42,6 +43,11 @@ func ParseObject(line []byte) (record changestream.Record, unknownNames []string
 			fields[lowerName] = content
 		}
 	}
+	for _, name := range []string{"fields", "fields_base64"} {
+		if fields[name] != nil && (!isAbsent(fields["value"]) || !isAbsent(fields["value_base64"])) { // The record is a string.
+			unknownNames, fields[name] = append(unknownNames, name), nil
+		}
+	}
 	slices.Sort(unknownNames)
 	record, err = parseFields(fields)
 	return record, unknownNames, err
@@ -51,7 +57,13 @@ func parseFields(fields map[string]json.RawMessage) (record changestream.Record,
 	if record.Key, err = parseBytesField("key", fields["key"], fields["key_base64"]); err != nil {
 		return record, err
 	}
-	if record.Value, err = parseBytesField("value", fields["value"], fields["value_base64"]); err != nil {
+	if isAbsent(fields["fields"]) && isAbsent(fields["fields_base64"]) {
+		record.Value, err = parseBytesField("value", fields["value"], fields["value_base64"])
+	} else {
+		record.Encoding = storage.PlainHash
+		record.Value, err = parseHash(fields["fields"], fields["fields_base64"])
+	}
+	if err != nil {
 		return record, err
 	}
 	record.Exists = true

@@ -20,7 +20,11 @@ func AppendFields(buffer []byte, record changestream.Record) []byte {
 	if !record.Exists {
 		return append(buffer, `"value":null`...)
 	}
-	buffer = AppendBytesField(buffer, "value", record.Value)
+	if record.IsHash() {
+		buffer = appendHash(buffer, record.Value)
+	} else {
+		buffer = AppendBytesField(buffer, "value", record.Value)
+	}
 	if record.ExpiresAt == 0 {
 		return buffer
 	}
@@ -31,8 +35,16 @@ func AppendFields(buffer []byte, record changestream.Record) []byte {
 func AppendBytesField(buffer []byte, name string, content []byte) []byte {
 	buffer = append(append(buffer, '"'), name...)
 	if !utf8.Valid(content) {
-		return append(base64.StdEncoding.AppendEncode(append(buffer, `_base64":"`...), content), '"')
+		return appendBase64(append(buffer, `_base64":`...), content)
 	}
+	return appendText(append(buffer, `":`...), content)
+}
+
+func appendBase64(buffer, content []byte) []byte {
+	return append(base64.StdEncoding.AppendEncode(append(buffer, '"'), content), '"')
+}
+
+func appendText(buffer, content []byte) []byte {
 	encoded, _ := json.Marshal(string(content)) // A string always has an encoding.
-	return append(append(buffer, `":`...), encoded...)
+	return append(buffer, encoded...)
 }

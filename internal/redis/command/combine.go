@@ -27,7 +27,7 @@ func CanCombineReads(requests []*Request) bool {
 		if !request.IsReadOnly || !CanCombine(requests[0], request) {
 			return false
 		}
-		keyCount += len(request.operations[0].keyIndexes)
+		keyCount += request.operations[0].countReplyValues()
 	}
 	return keyCount <= maxCombinedKeyCount
 }
@@ -43,4 +43,18 @@ func CombineRequests(requests []*Request) (*Request, error) {
 		combined.User = requests[0].User
 	}
 	return combined, err
+}
+
+// countReplyValues returns an upper bound of the size of a read's reply, in units of MaxValueSize.
+func (o *operation) countReplyValues() int {
+	switch o.spec.Name {
+	case "hmget":
+		return len(o.arguments) - 2
+	case "hkeys", "hvals", "hgetall", "hscan": // RESP needs more bytes around a field than the record does.
+		return 3
+	case "hrandfield":
+		return maxCombinedKeyCount
+	default:
+		return len(o.keyIndexes)
+	}
 }

@@ -11,10 +11,11 @@ type Error = protocol.Error
 
 // Errors that have the same text in Redis.
 const (
-	ErrCrossSlot  Error = "CROSSSLOT Keys in request don't hash to the same slot"
-	ErrSyntax     Error = "ERR syntax error"
-	ErrNotInteger Error = "ERR value is not an integer or out of range"
-	errOverflow   Error = "ERR increment or decrement would overflow"
+	ErrCrossSlot     Error = "CROSSSLOT Keys in request don't hash to the same slot"
+	ErrSyntax        Error = "ERR syntax error"
+	ErrNotInteger    Error = "ERR value is not an integer or out of range"
+	ErrInvalidCursor Error = "ERR invalid cursor"
+	errOverflow      Error = "ERR increment or decrement would overflow"
 )
 
 const errClockUnbounded Error = "ERR the command needs the current time, but the node's clock has no error bound"

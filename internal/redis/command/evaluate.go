@@ -125,11 +125,15 @@ func (e *evaluation) execute(o *operation) error {
 	if o.err != nil {
 		return o.err
 	}
-	if err := e.checkEncodings(o); err != nil {
-		return err
-	}
 	if o.once != nil {
 		return e.evaluateOnce(o)
+	}
+	return e.runCommand(o)
+}
+
+func (e *evaluation) runCommand(o *operation) error {
+	if err := e.checkEncodings(o); err != nil {
+		return err
 	}
 	if o.spec.read == nil {
 		return o.spec.evaluate(e, o)
@@ -141,6 +145,7 @@ func (e *evaluation) execute(o *operation) error {
 			records[index].Version = max(records[index].Version, e.entryIndex)
 		}
 	}
+	e.work += o.workPerValueByte * len(records[0].Value)
 	e.reply = o.spec.read(e.reply, e.protocol, o.arguments, records, e.now)
 	return nil
 }
@@ -159,13 +164,18 @@ func (e *evaluation) collectWrites(keys [][]byte) (outcome Outcome, size int) {
 // getRecord returns the record of the operation's first key.
 func (e *evaluation) getRecord(o *operation) storage.Record { return e.states[o.keyIndexes[0]].Record }
 
-// setValue stores value, or deletes the key if expiresAt has passed.
+// setValue is setEncodedValue for a string.
 func (e *evaluation) setValue(keyIndex int, value []byte, expiresAt int64) {
+	e.setEncodedValue(keyIndex, storage.PlainString, value, expiresAt)
+}
+
+// setEncodedValue stores value, or deletes the key if expiresAt has passed.
+func (e *evaluation) setEncodedValue(keyIndex int, encoding storage.Encoding, value []byte, expiresAt int64) {
 	if e.hasExpired(expiresAt) {
 		e.deleteKey(keyIndex)
 		return
 	}
-	e.states[keyIndex] = keyState{Record: storage.Record{Value: value, ExpiresAt: expiresAt, Exists: true}, isChanged: true}
+	e.states[keyIndex] = keyState{Record: storage.Record{Value: value, ExpiresAt: expiresAt, Exists: true, Encoding: encoding}, isChanged: true}
 }
 
 func (e *evaluation) deleteKey(keyIndex int) { e.states[keyIndex] = keyState{isChanged: true} }

@@ -212,7 +212,7 @@ func checkEvaluation(t *testing.T, request *Request) {
 
 var fuzzSeeds = []string{
 	"SET a 1 IFEQ 5 GET PX 9", "MSET a 1 {a}b 2", "INCREX a BYINT 2 UBOUND 6 SATURATE EX 1 ENX", "EXPIRE a 1 LT", "MGET a a",
-	"DELEX a IFNE 1", "SETEX a 1 1", "ONCE {a}1 9 INCR a",
+	"DELEX a IFNE 1", "SETEX a 1 1", "ONCE {a}1 9 INCR a", "INCRBYFLOAT a 1.5e3", "SETRANGE a 2 x", "GETRANGE a 0 -1", "HSET a f 1", "HSCAN a 0 MATCH f*",
 }
 
 func FuzzParse(f *testing.F) {

@@ -143,7 +143,7 @@ func evaluateExpire(e *evaluation, o *operation) error {
 	}
 	isAllowed := record.Exists && o.expiryConditions.allowsChange(record.ExpiresAt, expiresAt)
 	if isAllowed {
-		e.setValue(o.keyIndexes[0], record.Value, expiresAt)
+		e.setEncodedValue(o.keyIndexes[0], record.Encoding, record.Value, expiresAt)
 	}
 	e.reply = appendBoolean(e.reply, isAllowed)
 	return nil
@@ -171,7 +171,7 @@ func evaluateGetAndExpire(e *evaluation, o *operation) error {
 		return err
 	}
 	if record.Exists && expiresAt != record.ExpiresAt {
-		e.setValue(o.keyIndexes[0], record.Value, expiresAt)
+		e.setEncodedValue(o.keyIndexes[0], record.Encoding, record.Value, expiresAt)
 	}
 	e.reply = appendValue(e.reply, e.protocol, &record)
 	return nil
@@ -181,7 +181,7 @@ func evaluatePersist(e *evaluation, o *operation) error {
 	record := e.getRecord(o)
 	hasExpiration := record.Exists && record.ExpiresAt != 0
 	if hasExpiration {
-		e.setValue(o.keyIndexes[0], record.Value, 0)
+		e.setEncodedValue(o.keyIndexes[0], record.Encoding, record.Value, 0)
 	}
 	e.reply = appendBoolean(e.reply, hasExpiration)
 	return nil

@@ -4,15 +4,16 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/leasekv/leasekv/internal/base/wire"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // On the wire, "ONCE id-key seconds command ..." is the command in a transaction that watches id-key. That watch has
@@ -134,13 +135,16 @@ func (e *evaluation) evaluateOnce(o *operation) error {
 	}
 	reply, isSameCommand := bytes.CutPrefix(state.Value, o.once.recordHeader)
 	switch {
-	case !isSameCommand || !isWriteReply(reply):
+	case !state.Encoding.IsSupported():
+		return o.spec.checkEncoding(&state.Record)
+	case !isSameCommand || state.Encoding != storage.PlainString:
 		return errOnceMismatch
-	case bytes.HasPrefix(reply, []byte("$-1")):
-		e.reply = AppendNull(e.reply, e.protocol)
-	default:
-		e.reply = append(e.reply, reply...)
 	}
+	extended, isValid := appendStoredReply(e.reply, e.protocol, reply)
+	if !isValid {
+		return errOnceMismatch
+	}
+	e.reply = extended
 	return nil
 }
 
@@ -151,10 +155,13 @@ func (e *evaluation) storeOnceReply(o *operation) error {
 	if err != nil {
 		return err
 	}
+	if err := e.checkEncodings(o); err != nil && !errors.Is(err, errWrongType) { // A later release may support the encoding.
+		return err
+	}
 	// Only a command on one key has a value in its reply.
 	previous, nested := e.states[o.keyIndexes[0]], *e
 	nested.protocol, nested.reply = 2, slices.Clip(o.once.recordHeader)
-	if err := o.spec.evaluate(&nested, o); err != nil {
+	if err := nested.runCommand(o); err != nil {
 		nested.reply = AppendError(nested.reply, err)
 	}
 	if len(nested.reply) > MaxValueSize {
@@ -165,25 +172,44 @@ func (e *evaluation) storeOnceReply(o *operation) error {
 	return nil
 }
 
-// isWriteReply reports whether reply is exactly one RESP2 reply of a write. A client can store any bytes in an id-key,
-// and they must not break the framing of another client's replies.
-func isWriteReply(reply []byte) bool {
-	line, rest, isTerminated := bytes.Cut(reply, []byte("\r\n"))
-	switch text := string(line); {
-	case !isTerminated || bytes.ContainsAny(line, "\r\n"):
-		return false
-	case len(rest) == 0:
-		return text == "+OK" || text == "$-1" || strings.HasPrefix(text, "-ERR ") || isIntegerLine(line)
-	case text == "*2":
-		lines := bytes.SplitN(rest, []byte("\r\n"), 3)
-		return len(lines) == 3 && isIntegerLine(lines[0]) && isIntegerLine(lines[1]) && len(lines[2]) == 0
-	default:
-		return bytes.HasSuffix(rest, []byte("\r\n")) && text == "$"+strconv.Itoa(len(rest)-2)
+// appendStoredReply appends stored in protocolVersion, if it is exactly one RESP2 reply of a write. A client can store
+// any bytes in an id-key, and they must not break the framing of another client's replies.
+func appendStoredReply(reply []byte, protocolVersion int, stored []byte) (_ []byte, isValid bool) {
+	elementCount := int64(1)
+	if line, rest, _ := bytes.Cut(stored, []byte("\r\n")); bytes.HasPrefix(line, []byte("*")) {
+		if elementCount, _ = ParseInteger(line[1:]); elementCount < 1 {
+			return nil, false
+		}
+		reply, stored = AppendArrayHeader(reply, int(elementCount)), rest
 	}
+	for range elementCount {
+		size := measureStoredElement(stored)
+		switch string(stored[:size]) {
+		case "":
+			return nil, false
+		case "$-1\r\n":
+			reply = AppendNull(reply, protocolVersion)
+		default:
+			reply = append(reply, stored[:size]...)
+		}
+		stored = stored[size:]
+	}
+	return reply, len(stored) == 0
 }
 
-func isIntegerLine(line []byte) bool {
-	digits, hasMarker := bytes.CutPrefix(line, []byte(":"))
-	_, err := ParseInteger(digits)
-	return hasMarker && err == nil
+// measureStoredElement returns the size of the write's reply, other than an array, that stored starts with, or else zero.
+func measureStoredElement(stored []byte) int {
+	line, rest, isTerminated := bytes.Cut(stored, []byte("\r\n"))
+	if !isTerminated || len(line) == 0 || bytes.ContainsAny(line, "\r\n") {
+		return 0
+	}
+	number, err := ParseInteger(line[1:])
+	switch text := string(line); {
+	case text == "+OK", text == "$-1", strings.HasPrefix(text, "-ERR "), strings.HasPrefix(text, "-WRONGTYPE "), line[0] == ':' && err == nil:
+		return len(line) + 2
+	case line[0] == '$' && err == nil && uint64(number) <= uint64(len(rest)) && bytes.HasPrefix(rest[number:], []byte("\r\n")):
+		return len(line) + int(number) + 4
+	default:
+		return 0
+	}
 }

@@ -11,6 +11,8 @@ import (
 // options holds the parsed arguments of every write command.
 type options struct {
 	isBlind bool
+	// workPerValueByte is the work of a read for each byte of its value.
+	workPerValueByte int
 
 	value           []byte
 	condition       condition

@@ -29,7 +29,11 @@ func readValues(reply []byte, protocolVersion int, _ [][]byte, records []storage
 	}
 	reply = AppendArrayHeader(slices.Grow(reply, size+16*len(records)), len(records))
 	for index := range records {
-		reply = appendValue(reply, protocolVersion, &records[index])
+		if records[index].Encoding == storage.PlainString {
+			reply = appendValue(reply, protocolVersion, &records[index])
+		} else {
+			reply = AppendNull(reply, protocolVersion)
+		}
 	}
 	return reply
 }
@@ -49,10 +53,14 @@ func readLength(reply []byte, _ int, _ [][]byte, records []storage.Record, _ clo
 }
 
 func readType(reply []byte, _ int, _ [][]byte, records []storage.Record, _ clock.Interval) []byte {
-	if records[0].Exists {
+	switch {
+	case !records[0].Exists:
+		return AppendStatus(reply, "none")
+	case records[0].Encoding == storage.PlainHash:
+		return AppendStatus(reply, "hash")
+	default:
 		return AppendStatus(reply, "string")
 	}
-	return AppendStatus(reply, "none")
 }
 
 // checkMemorySubcommand accepts only USAGE, the subcommand that has a key.

@@ -8,10 +8,20 @@ import (
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
-func readSubstring(reply []byte, _ int, arguments [][]byte, records []storage.Record, _ clock.Interval) []byte {
+func parseSubstringOffsets(arguments [][]byte) (start, last int64, _ error) {
 	start, startErr := ParseInteger(arguments[2])
 	last, lastErr := ParseInteger(arguments[3])
-	if err := cmp.Or(startErr, lastErr); err != nil {
+	return start, last, cmp.Or(startErr, lastErr)
+}
+
+func parseSubstring(o *operation) error {
+	_, _, err := parseSubstringOffsets(o.arguments)
+	return err
+}
+
+func readSubstring(reply []byte, _ int, arguments [][]byte, records []storage.Record, _ clock.Interval) []byte {
+	start, last, err := parseSubstringOffsets(arguments)
+	if err != nil {
 		return AppendError(reply, err)
 	}
 	if start < 0 && start > last {

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
@@ -29,9 +30,18 @@ const (
 	FlagVersion9
 	// flagRewrite marks a command that copies the whole value in order to change a part of it.
 	flagRewrite
+	// flagHash marks a command on hashes. Any other is on strings.
+	flagHash
+	// flagAnyType marks a command that also runs for a key of the other type.
+	flagAnyType
+
+	hashReadFlags        = FlagRead | FlagVersion9 | flagHash
+	hashUpdateFlags      = FlagWrite | FlagVersion9 | flagHash | flagRewrite
+	hashReplacementFlags = FlagWrite | FlagVersion9 | flagHash | flagAnyType
 )
 
 // readFunction appends the reply to arguments, which start with the command's name, given one record per key argument.
+// It may stop once it has appended more than MaxReplySize, so the caller must discard such a reply.
 type readFunction func(reply []byte, protocol int, arguments [][]byte, records []storage.Record, now clock.Interval) []byte
 
 // Spec describes a command. A command without keys is executed by the server.
@@ -46,7 +56,7 @@ type Spec struct {
 
 	// parse validates the arguments and sets the operation's options.
 	parse func(*operation) error
-	// A command has at most one of read and evaluate. A local read does not call parse.
+	// A command has at most one of read and evaluate. read checks its arguments itself, because a local read does not call parse.
 	read readFunction
 	// evaluate appends the reply, or returns an error before it appends or changes anything.
 	evaluate func(*evaluation, *operation) error
@@ -54,33 +64,33 @@ type Spec struct {
 
 var specs = []*Spec{
 	{"get", 2, FlagRead, 1, 1, 1, nil, readValue, nil},
-	{"mget", -2, FlagRead | FlagSplit, 1, -1, 1, nil, readValues, nil},
-	{"exists", -2, FlagRead | FlagSplit, 1, -1, 1, nil, readExistingCount, nil},
+	{"mget", -2, FlagRead | FlagSplit | flagAnyType, 1, -1, 1, nil, readValues, nil},
+	{"exists", -2, FlagRead | FlagSplit | flagAnyType, 1, -1, 1, nil, readExistingCount, nil},
 	{"strlen", 2, FlagRead, 1, 1, 1, nil, readLength, nil},
-	{"getrange", 4, FlagRead | FlagVersion9, 1, 1, 1, nil, readSubstring, nil},
-	{"substr", 4, FlagRead | FlagVersion9, 1, 1, 1, nil, readSubstring, nil},
-	{"memory", -3, FlagRead | FlagVersion9, 2, 2, 1, nil, readMemoryUsage, nil},
-	{"type", 2, FlagRead, 1, 1, 1, nil, readType, nil},
-	{"ttl", 2, FlagRead, 1, 1, 1, nil, newExpiryReader(unitEX), nil},
-	{"pttl", 2, FlagRead, 1, 1, 1, nil, newExpiryReader(unitPX), nil},
-	{"expiretime", 2, FlagRead, 1, 1, 1, nil, newExpiryReader(unitEXAT), nil},
-	{"pexpiretime", 2, FlagRead, 1, 1, 1, nil, newExpiryReader(unitPXAT), nil},
+	{"getrange", 4, FlagRead | FlagVersion9, 1, 1, 1, parseSubstring, readSubstring, nil},
+	{"substr", 4, FlagRead | FlagVersion9, 1, 1, 1, parseSubstring, readSubstring, nil},
+	{"memory", -3, FlagRead | FlagVersion9 | flagAnyType, 2, 2, 1, nil, readMemoryUsage, nil},
+	{"type", 2, FlagRead | flagAnyType, 1, 1, 1, nil, readType, nil},
+	{"ttl", 2, FlagRead | flagAnyType, 1, 1, 1, nil, newExpiryReader(unitEX), nil},
+	{"pttl", 2, FlagRead | flagAnyType, 1, 1, 1, nil, newExpiryReader(unitPX), nil},
+	{"expiretime", 2, FlagRead | flagAnyType, 1, 1, 1, nil, newExpiryReader(unitEXAT), nil},
+	{"pexpiretime", 2, FlagRead | flagAnyType, 1, 1, 1, nil, newExpiryReader(unitPXAT), nil},
 
-	{"set", -3, FlagWrite, 1, 1, 1, parseSet, nil, evaluateSet},
-	{"setnx", 3, FlagWrite, 1, 1, 1, nil, nil, evaluateSetIfAbsent},
-	{"setex", 4, FlagWrite, 1, 1, 1, newExpiringSetParser(unitEX), nil, evaluateSet},
-	{"psetex", 4, FlagWrite, 1, 1, 1, newExpiringSetParser(unitPX), nil, evaluateSet},
-	{"mset", -3, FlagWrite, 1, -1, 2, parseMultipleSet, nil, evaluateMultipleSet},
-	{"msetnx", -3, FlagWrite, 1, -1, 2, checkPairs, nil, evaluateMultipleSetIfAbsent},
+	{"set", -3, FlagWrite | flagAnyType, 1, 1, 1, parseSet, nil, evaluateSet},
+	{"setnx", 3, FlagWrite | flagAnyType, 1, 1, 1, nil, nil, evaluateSetIfAbsent},
+	{"setex", 4, FlagWrite | flagAnyType, 1, 1, 1, newExpiringSetParser(unitEX), nil, evaluateSet},
+	{"psetex", 4, FlagWrite | flagAnyType, 1, 1, 1, newExpiringSetParser(unitPX), nil, evaluateSet},
+	{"mset", -3, FlagWrite | flagAnyType, 1, -1, 2, parseMultipleSet, nil, evaluateMultipleSet},
+	{"msetnx", -3, FlagWrite | flagAnyType, 1, -1, 2, checkPairs, nil, evaluateMultipleSetIfAbsent},
 	{"getset", 3, FlagWrite, 1, 1, 1, parseGetAndSet, nil, evaluateSet},
-	{"setifunchanged", -5, FlagWrite, 1, 1, 1, parseSetIfUnchanged, nil, evaluateSetIfUnchanged},
+	{"setifunchanged", -5, FlagWrite | flagAnyType, 1, 1, 1, parseSetIfUnchanged, nil, evaluateSetIfUnchanged},
 	{"append", 3, FlagWrite | FlagVersion9 | flagRewrite, 1, 1, 1, nil, nil, evaluateAppend},
 	{"setrange", 4, FlagWrite | FlagVersion9 | flagRewrite, 1, 1, 1, parseSetRange, nil, evaluateSetRange},
-	{"del", -2, FlagWrite | FlagSplit, 1, -1, 1, nil, nil, evaluateDelete},
-	{"unlink", -2, FlagWrite | FlagSplit, 1, -1, 1, nil, nil, evaluateDelete},
+	{"del", -2, FlagWrite | FlagSplit | flagAnyType, 1, -1, 1, nil, nil, evaluateDelete},
+	{"unlink", -2, FlagWrite | FlagSplit | flagAnyType, 1, -1, 1, nil, nil, evaluateDelete},
 	{"getdel", 2, FlagWrite, 1, 1, 1, nil, nil, evaluateGetAndDelete},
 	{"delifeq", 3, FlagWrite, 1, 1, 1, parseDeleteIfEqual, nil, evaluateDelete},
-	{"delex", -2, FlagWrite, 1, 1, 1, parseConditionalDelete, nil, evaluateDelete},
+	{"delex", -2, FlagWrite | flagAnyType, 1, 1, 1, parseConditionalDelete, nil, evaluateDelete},
 
 	{"incr", 2, FlagWrite, 1, 1, 1, newIncrementParser(1), nil, evaluateIncrement},
 	{"decr", 2, FlagWrite, 1, 1, 1, newIncrementParser(-1), nil, evaluateIncrement},
@@ -89,17 +99,37 @@ var specs = []*Spec{
 	{"incrbyfloat", 3, FlagWrite | FlagVersion9, 1, 1, 1, nil, nil, evaluateFloatIncrement},
 	{"increx", -2, FlagWrite, 1, 1, 1, parseBoundedIncrement, nil, evaluateBoundedIncrement},
 
-	{"expire", -3, FlagWrite, 1, 1, 1, newExpireParser(unitEX), nil, evaluateExpire},
-	{"pexpire", -3, FlagWrite, 1, 1, 1, newExpireParser(unitPX), nil, evaluateExpire},
-	{"expireat", -3, FlagWrite, 1, 1, 1, newExpireParser(unitEXAT), nil, evaluateExpire},
-	{"pexpireat", -3, FlagWrite, 1, 1, 1, newExpireParser(unitPXAT), nil, evaluateExpire},
+	{"expire", -3, FlagWrite | flagAnyType, 1, 1, 1, newExpireParser(unitEX), nil, evaluateExpire},
+	{"pexpire", -3, FlagWrite | flagAnyType, 1, 1, 1, newExpireParser(unitPX), nil, evaluateExpire},
+	{"expireat", -3, FlagWrite | flagAnyType, 1, 1, 1, newExpireParser(unitEXAT), nil, evaluateExpire},
+	{"pexpireat", -3, FlagWrite | flagAnyType, 1, 1, 1, newExpireParser(unitPXAT), nil, evaluateExpire},
 	{"getex", -2, FlagWrite, 1, 1, 1, parseGetAndExpire, nil, evaluateGetAndExpire},
-	{"persist", 2, FlagWrite, 1, 1, 1, nil, nil, evaluatePersist},
+	{"persist", 2, FlagWrite | flagAnyType, 1, 1, 1, nil, nil, evaluatePersist},
+
+	{"hget", 3, hashReadFlags, 1, 1, 1, nil, readFieldValue, nil},
+	{"hmget", -3, hashReadFlags, 1, 1, 1, nil, readFieldValues, nil},
+	{"hexists", 3, hashReadFlags, 1, 1, 1, nil, readFieldExistence, nil},
+	{"hstrlen", 3, hashReadFlags, 1, 1, 1, nil, readFieldLength, nil},
+	{"hlen", 2, hashReadFlags, 1, 1, 1, nil, readFieldCount, nil},
+	{"hkeys", 2, hashReadFlags, 1, 1, 1, nil, namesOnly.readAllFields, nil},
+	{"hvals", 2, hashReadFlags, 1, 1, 1, nil, valuesOnly.readAllFields, nil},
+	{"hgetall", 2, hashReadFlags, 1, 1, 1, nil, namesAndValues.readAllFields, nil},
+	{"hrandfield", -2, hashReadFlags, 1, 1, 1, parseRandomFields, readRandomFields, nil},
+	{"hscan", -3, hashReadFlags, 1, 1, 1, parseFieldScan, readFieldScan, nil},
+	{"hset", -4, hashUpdateFlags, 1, 1, 1, checkFieldPairs, nil, evaluateFieldSet},
+	{"hmset", -4, hashUpdateFlags, 1, 1, 1, checkFieldPairs, nil, evaluateFieldSetWithStatus},
+	{"hsetnx", 4, hashUpdateFlags, 1, 1, 1, nil, nil, evaluateFieldSetIfAbsent},
+	{"hdel", -3, hashUpdateFlags, 1, 1, 1, nil, nil, evaluateFieldDelete},
+	{"hgetdel", -5, hashUpdateFlags, 1, 1, 1, parseFieldGetAndDelete, nil, evaluateFieldGetAndDelete},
+	{"hincrby", 4, hashUpdateFlags, 1, 1, 1, parseFieldIncrement, nil, evaluateFieldIncrement},
+	{"hincrbyfloat", 4, hashUpdateFlags | flagAnyType, 1, 1, 1, nil, nil, evaluateFieldFloatIncrement},
+	{"sethash", -3, hashReplacementFlags, 1, 1, 1, newEncodedHashParser(parseSet, 2), nil, evaluateSet},
+	{"hsetifunchanged", 6, hashReplacementFlags, 1, 1, 1, newEncodedHashParser(parseSetIfUnchanged, unchangedValueIndex), nil, evaluateSetIfUnchanged},
 
 	{Name: "once", Arity: -4, Flags: FlagWrite | FlagNested, FirstKey: 1, LastKey: 1, KeyStep: 1},
 
 	// The reply of a WATCH request is for ParseWatchReply. The server replaces it with OK.
-	{"watch", -2, FlagRead | FlagTransaction, 1, -1, 1, nil, readWatches, nil},
+	{"watch", -2, FlagRead | FlagTransaction | flagAnyType, 1, -1, 1, nil, readWatches, nil},
 	{Name: "unwatch", Arity: 1, evaluate: evaluateUnwatch},
 	{Name: "multi", Arity: 1, Flags: FlagTransaction},
 	{Name: "exec", Arity: 1, Flags: FlagTransaction},
@@ -241,11 +271,21 @@ func (s *Spec) GetReadKeys(arguments [][]byte) [][]byte {
 // key of GetReadKeys. It allocates only to grow reply.
 func (s *Spec) AppendReadReply(reply []byte, protocol int, arguments [][]byte, records []storage.Record, now clock.Interval) []byte {
 	for index := range records {
+		if s.checkType(&records[index]) == nil {
+			continue
+		}
 		if err := s.checkEncoding(&records[index]); err != nil {
+			if s.parse != nil { // An invalid argument has precedence, as in a Request.
+				err = cmp.Or(s.parse(&operation{spec: s, arguments: arguments}), err)
+			}
 			return AppendError(reply, err)
 		}
 	}
-	return s.read(reply, protocol, arguments, records, now)
+	start := len(reply)
+	if reply = s.read(reply, protocol, arguments, records, now); len(reply)-start > MaxReplySize {
+		return replaceLargeReply(reply, start)
+	}
+	return reply
 }
 
 // LocateMembershipKey returns the range that stores MembershipKey.

@@ -7,6 +7,7 @@ import (
 
 // The replies of "SETIFUNCHANGED key index absent-index expires-at [value]", which gives key a state unless it was written after
 // an index of its range's log: index if it exists, and otherwise absent-index. Without a value, the state is that key does not exist.
+// HSETIFUNCHANGED is the same command with an encoded hash as its value.
 const (
 	// UnchangedMaybeDeleted means that the key was deleted after absent-index, or that the range has forgotten a later deletion.
 	// The command itself deletes a key that has expired.
@@ -52,14 +53,15 @@ func evaluateSetIfUnchanged(e *evaluation, o *operation) error {
 	}
 	result := int64(UnchangedApplied)
 	switch {
-	case record.Exists == exists && (!exists || record.ExpiresAt == parsed.expiresAt && bytes.Equal(record.Value, o.arguments[unchangedValueIndex])):
+	case record.Exists == exists && (!exists || record.ExpiresAt == parsed.expiresAt && record.Encoding == o.spec.getEncoding() &&
+		bytes.Equal(record.Value, o.arguments[unchangedValueIndex])):
 		result = UnchangedEqual
 	case record.Exists && record.Version > uint64(parsed.index):
 		result = UnchangedOverwritten
 	case !record.Exists && record.Version > uint64(parsed.absentIndex):
 		result = UnchangedMaybeDeleted
 	case exists:
-		e.setValue(o.keyIndexes[0], o.arguments[unchangedValueIndex], parsed.expiresAt)
+		e.setEncodedValue(o.keyIndexes[0], o.spec.getEncoding(), o.arguments[unchangedValueIndex], parsed.expiresAt)
 	default:
 		e.deleteKey(o.keyIndexes[0])
 	}

@@ -55,7 +55,7 @@ func evaluateSet(e *evaluation, o *operation) error {
 	}
 	isAllowed := o.isConditionMet(record)
 	if isAllowed {
-		e.setValue(o.keyIndexes[0], o.value, expiresAt)
+		e.setEncodedValue(o.keyIndexes[0], o.spec.getEncoding(), o.value, expiresAt)
 	}
 	switch {
 	case o.returnsOldValue:

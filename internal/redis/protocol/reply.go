@@ -104,13 +104,16 @@ func SplitArrayReply(reply []byte) [][]byte {
 	return elements
 }
 
-// findReplyEnd returns the offset after the well-formed reply at offset, which is not a map.
+// findReplyEnd returns the offset after the well-formed reply at offset.
 func findReplyEnd(data []byte, offset int) int {
 	length, end := parseLength(data, offset+1)
 	switch {
 	case end > 0 && data[offset] == '$':
 		return end + length + 2
-	case end > 0 && data[offset] == '*':
+	case end > 0 && (data[offset] == '*' || data[offset] == '%'):
+		if data[offset] == '%' {
+			length *= 2
+		}
 		for range length {
 			end = findReplyEnd(data, end)
 		}

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,7 +9,6 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/redis/command"
-	"github.com/leasekv/leasekv/internal/redis/glob"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
@@ -16,11 +16,7 @@ const (
 	keyScanTimeout = protocol.AnswerTimeout * 3 / 4
 	// maxScanCount caps the COUNT hint, so that a reply of the largest keys stays below command.MaxReplySize.
 	maxScanCount = 2000
-	// maxPatternSize bounds the cost of matching, which is the product of the pattern and key sizes.
-	maxPatternSize = 1024
 )
-
-const errInvalidCursor command.Error = "ERR invalid cursor"
 
 // queryKeyScanner blocks the connection, so it first sends the replies that are ready. It follows the connection's writes.
 func (c *connection) queryKeyScanner(query func(context.Context, KeyScanner) error) error {
@@ -80,17 +76,17 @@ func (c *connection) selectScanScope(scopes *scopeSet, cursor uint64) (scope, er
 		}
 	}
 	if c.clientKind == ClusterClient {
-		return scope{}, errInvalidCursor + ": it is from another node, or the slot map has changed; restart the scan at every node"
+		return scope{}, command.ErrInvalidCursor + ": it is from another node, or the slot map has changed; restart the scan at every node"
 	}
-	return scope{}, errInvalidCursor
+	return scope{}, command.ErrInvalidCursor
 }
 
 func (c *connection) handleScan(arguments [][]byte) error {
-	cursor, err := strconv.ParseUint(string(arguments[1]), 10, 64)
+	cursor, err := command.ParseCursor(arguments[1])
 	if err != nil {
-		return errInvalidCursor
+		return err
 	}
-	pattern, count, isTypeMatched := []byte("*"), int64(10), true
+	pattern, count, typeName := []byte("*"), int64(10), ""
 	for options := arguments[2:]; len(options) > 0; options = options[2:] {
 		if len(options) == 1 {
 			return command.ErrSyntax
@@ -99,7 +95,7 @@ func (c *connection) handleScan(arguments [][]byte) error {
 		case "MATCH":
 			pattern = options[1]
 		case "TYPE":
-			isTypeMatched = command.NormalizeOption(options[1]) == "STRING"
+			typeName = cmp.Or(string(options[1]), "none")
 		case "COUNT":
 			if count, err = command.ParseInteger(options[1]); err != nil {
 				return err
@@ -111,15 +107,14 @@ func (c *connection) handleScan(arguments [][]byte) error {
 	if count < 1 {
 		return command.ErrSyntax
 	}
-	if len(pattern) > maxPatternSize {
-		return protocol.NewLimitError("pattern size", len(pattern), maxPatternSize)
+	if len(pattern) > command.MaxPatternSize {
+		return protocol.NewLimitError("pattern size", len(pattern), command.MaxPatternSize)
 	}
-	return c.appendScanPage(cursor, int(min(count, maxScanCount)), func(key []byte) bool {
-		return isTypeMatched && glob.MatchSigned(pattern, key) && (len(key) > 0 || len(pattern) <= 1) // The empty key matches as in Redis.
-	})
+	return c.appendScanPage(cursor, int(min(count, maxScanCount)), pattern, typeName)
 }
 
-func (c *connection) appendScanPage(cursor uint64, limit int, isMatched func(key []byte) bool) error {
+// appendScanPage lists keys of all types if typeName is empty.
+func (c *connection) appendScanPage(cursor uint64, limit int, pattern []byte, typeName string) error {
 	scopes := c.server.scopes.updateScopes(c.server.getTime())
 	selected, err := c.selectScanScope(scopes, cursor)
 	if err != nil {
@@ -140,7 +135,12 @@ func (c *connection) appendScanPage(cursor uint64, limit int, isMatched func(key
 		if tag := nextCursor >> bucketBitCount; tag != 0 {
 			c.server.saveCursorTag(tag)
 		}
-		keys := slices.DeleteFunc(scanner.keys, func(key []byte) bool { return !isMatched(key) })
+		keys := slices.DeleteFunc(scanner.keys, func(key []byte) bool { return !command.MatchScanPattern(pattern, key) })
+		if typeName != "" {
+			if keys, err = c.filterKeysByType(ctx, keys, typeName); err != nil {
+				return err
+			}
+		}
 		c.appendArrayHeader(2)
 		c.appendBulks(strconv.FormatUint(nextCursor, 10))
 		c.appendArrayHeader(len(keys))

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 func TestScripts(t *testing.T) {
@@ -141,9 +142,9 @@ func TestEveryCommandIsExecutable(t *testing.T) {
 func TestLocalReadDoesNotAllocate(t *testing.T) {
 	site := startSite(t, Options{Users: createUsers(t)})
 	client := site.dialServer(t, 0)
-	client.runScript("AUTH default-password => +OK\nSET a 1 => +OK")
-	request := []byte(encodeCommand("GET", "a") + encodeCommand("MGET", "a", "b") + encodeCommand("TTL", "a"))
-	const expected = "$1\r\n1\r\n*2\r\n$1\r\n1\r\n$-1\r\n:-1\r\n"
+	client.runScript("AUTH default-password => +OK\nSET a 1 => +OK\nHSET h f 2 => :1")
+	request := protocol.EncodePipeline("GET a", "MGET a b", "TTL a", "HGET h f", "HMGET h f g")
+	const expected = "$1\r\n1\r\n*2\r\n$1\r\n1\r\n$-1\r\n:-1\r\n$1\r\n2\r\n*2\r\n$1\r\n2\r\n$-1\r\n"
 	reply := make([]byte, len(expected))
 	const runCount = 500
 	// AllocsPerRun counts the whole process, so this covers the server from the socket to the socket.
@@ -157,8 +158,8 @@ func TestLocalReadDoesNotAllocate(t *testing.T) {
 	if allocationCount != 0 {
 		t.Errorf("a batch of local reads makes %v allocations", allocationCount)
 	}
-	if count := site.servers[0].GetLocalReadCount(); count != 3*(runCount+1) {
-		t.Errorf("local read count is %d, expected %d", count, 3*(runCount+1))
+	if count := site.servers[0].GetLocalReadCount(); count != 5*(runCount+1) {
+		t.Errorf("local read count is %d, expected %d", count, 5*(runCount+1))
 	}
 }
 

@@ -97,7 +97,7 @@ func TestImportFromValkeyWithTLS(t *testing.T) {
 	defer client.Close()
 	loadRedisLines(t, client, lines)
 	ctx := t.Context()
-	require.NoError(t, errors.Join(client.HSet(ctx, "profile", "a", "b").Err(), client.SetRange(ctx, "oversized", 1<<20, "x").Err(),
+	require.NoError(t, errors.Join(client.RPush(ctx, "profile", "a", "b").Err(), client.SetRange(ctx, "oversized", 1<<20, "x").Err(),
 		client.Copy(ctx, "profile", "profile", 3, false).Err()))
 
 	source := fmt.Sprint("rediss://127.0.0.1:", port+1)
@@ -106,7 +106,7 @@ func TestImportFromValkeyWithTLS(t *testing.T) {
 	t.Setenv("REDISCLI_AUTH", "secret")
 	startDataCommand(t, target, "", "import", source).requireFailure(t, "unknown authority")
 	output := startDataCommand(t, target, "", "import", source, "--source-ca", target.TLS.BundlePath).requireFailure(t,
-		`rejected key "profile": the type is "hash"`, `rejected key "oversized": the value has 1048577 bytes`, `database "db3"`)
+		`rejected key "profile": the type is "list"`, `rejected key "oversized": the value has 1048577 bytes`, `database "db3"`)
 	require.Equal(t, "3002 records: 3000 loaded, 0 skipped (0 existing, 0 expired), 2 rejected\n", output)
 	requireExport(t, target, lines...)
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -17,6 +18,11 @@ import (
 var sequentialTemplates = []string{
 	"APPEND {s}text id", "SETRANGE {s}text 3 id", "GETRANGE {s}text 0 -1", "SUBSTR {s}text -6 -1", "MEMORY USAGE {s}text",
 	"INCRBYFLOAT {s}float 0.25",
+	"HSET {s}hash a id b id", "HMSET {s}hash c id", "HSETNX {s}hash a id", "HINCRBY {s}hash count id", "HINCRBYFLOAT {s}hash float 0.25",
+	"HDEL {s}hash a", "HGETDEL {s}hash FIELDS 2 b c", "EXPIREAT {s}hash 9000000000", "INCR {s}hash", "HSET {s}text a id",
+	"SETHASH {s}hash \x04\x00\x00\x00\x01a1", "HSETIFUNCHANGED {s}hash 1000000000000 1000000000000 0 \x04\x00\x00\x00\x01b2",
+	"HGET {s}hash a", "HMGET {s}hash a b count", "HGETALL {s}hash", "HKEYS {s}hash", "HVALS {s}hash", "HLEN {s}hash", "HEXISTS {s}hash a",
+	"HSTRLEN {s}hash count", "HSCAN {s}hash 0", "HRANDFIELD {s}text", "SET {s}text id",
 }
 
 // sequentialClient is the only client of its keys, and repeats each command at random nodes until it succeeds. Writes use
@@ -25,7 +31,8 @@ type sequentialClient struct {
 	*simulation
 	records       map[string]storage.Record
 	answeredCount int
-	isStopped     bool
+	// minAnsweredCount is the count up to which the client continues while areClientsStopped is set.
+	minAnsweredCount int
 }
 
 func (c *sequentialClient) startNextCommand() {
@@ -52,12 +59,12 @@ func (c *sequentialClient) parseRequest(line string) *command.Request {
 }
 
 func (c *sequentialClient) repeatCommand(line string, commandIndex int, expectedReply []byte) {
-	if c.isStopped || c.answeredCount != commandIndex {
+	if c.answeredCount != commandIndex {
 		return
 	}
 	c.schedule(c.leasePeriod/2, func() { c.repeatCommand(line, commandIndex, expectedReply) })
 	p, request := drawElement(c.random, c.nodes...).process, c.parseRequest(line)
-	if p == nil {
+	if p == nil || c.areClientsStopped && c.answeredCount >= c.minAnsweredCount {
 		return
 	}
 	p.callEngine(localSource, func() {
@@ -75,7 +82,8 @@ func (c *sequentialClient) repeatCommand(line string, commandIndex int, expected
 }
 
 func TestSequentialClientUnderFaults(t *testing.T) {
-	runSeeds(t, max(*seedCount/20, 1), func(seed uint64) {
+	var runCount atomic.Int64
+	runSeeds(t, 4+*seedCount/50, func(seed uint64) {
 		chosen := drawSettings(seed)
 		if chosen.exceedsAssumptions || chosen.hasWrongClocks { // Either may lose an id-key.
 			return
@@ -84,13 +92,14 @@ func TestSequentialClientUnderFaults(t *testing.T) {
 			client := sequentialClient{simulation: s, records: map[string]storage.Record{}}
 			client.startNextCommand()
 			s.runRandomFaults()
-			expectedCount := client.answeredCount + 20
+			client.minAnsweredCount = client.answeredCount + 20
 			s.waitUntil("no-progress", s.getConvergenceTimeout(), func() string {
-				return chooseValue(client.answeredCount < expectedCount, "the sequential client gets no replies", "")
+				return chooseValue(client.answeredCount < client.minAnsweredCount, "the sequential client gets no replies", "")
 			})
-			client.isStopped = true
 			s.waitUntil("not-converged", s.getConvergenceTimeout(), s.findDifferentCopies)
 		})
 		assert.Nil(t, result.Violation, "seed %d", seed)
+		runCount.Add(1)
 	})
+	assert.Positive(t, runCount.Load())
 }
