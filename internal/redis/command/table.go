@@ -163,6 +163,8 @@ var specsByName = func() map[string]*Spec {
 	return byName
 }()
 
+var getSpec, mgetSpec, hmgetSpec = specsByName["get"], specsByName["mget"], specsByName["hmget"]
+
 // GetSpecs returns every command. The caller must not modify the result.
 func GetSpecs() []*Spec { return specs }
 
@@ -178,7 +180,16 @@ func FindSpec(name []byte) *Spec {
 		}
 		lowerCase[index] = character
 	}
-	return specsByName[string(lowerCase[:len(name)])]
+	switch string(lowerCase[:len(name)]) { // The commands of a check avoid the cost of the map.
+	case "get":
+		return getSpec
+	case "mget":
+		return mgetSpec
+	case "hmget":
+		return hmgetSpec
+	default:
+		return specsByName[string(lowerCase[:len(name)])]
+	}
 }
 
 // MembershipKey holds the cluster's membership record. Only the node itself may use it, through Parse.
