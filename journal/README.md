@@ -36,6 +36,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 ## Clients
 
 - [The Go client](go-client.md)
+- [Hashes](hashes.md)
 - [Hiding a slow node from its own site](proxy.md)
 - [One deadline for each write](write-deadline.md)
 - [Resent and abandoned writes](request-identity.md)
