@@ -19,9 +19,9 @@ type bulkLimiter struct {
 func (l *bulkLimiter) finishRound(duration time.Duration, feedback Feedback) {
 	l.usage.finishRound(float64(l.admittedCost), duration)
 	switch usage := max(l.usage.last, l.usage.previous); {
-	case usage == 0 || feedback.HasDelayedReads == nil:
+	case usage == 0:
 		l.rate = 0
-	case feedback.HasDelayedReads() && feedback.Utilization >= minCongestiveUtilization:
+	case feedback.Congestion == MinorityCongestion, feedback.HasDelayedReads != nil && feedback.HasDelayedReads() && feedback.Utilization >= minCongestiveUtilization:
 		l.rate = max(decreaseFactor*min(usage, cmp.Or(l.rate, usage)), minRate)
 	case l.rate < 2*usage:
 		l.rate *= bulkGrowthFactor

@@ -6,22 +6,9 @@ import (
 	"github.com/leasekv/leasekv/internal/base/clock"
 )
 
-// Congestion is how many of the nodes that a leader's writes load have a standing queue.
-type Congestion uint8
-
-const (
-	// NoCongestion lets the rate grow.
-	NoCongestion Congestion = iota
-	// PartialCongestion concerns a few nodes, which may stop a surge but not the load that the cluster has carried so far.
-	PartialCongestion
-	// GeneralCongestion concerns most voters or many holders.
-	GeneralCongestion
-)
-
 // Feedback is what the nodes that a leader's writes load have reported.
 type Feedback struct {
-	// Congestion is that of the nodes' own resources, and TransitCongestion that of the paths of this leader's entries.
-	Congestion, TransitCongestion Congestion
+	Congestion Congestion
 	// Utilization is the mean of the voters or of the holders. It sets only the step by which the rate grows.
 	Utilization float64
 	// AppendedCost is the total of all leaders' writes that this node has appended, which have caused that utilization.
@@ -41,8 +28,6 @@ type Feedback struct {
 const (
 	// minRate, in units per second, plays the part of TCP's initial window: it is enough to measure a node with.
 	minRate = 500
-	// Below minCongestiveUtilization other processes cause the congestion, and fewer writes would relieve it little.
-	minCongestiveUtilization = 0.25
 	// decreaseFactor applies once for each round with congestion.
 	decreaseFactor = 0.8
 	// Without congestion the rate is between minHeadroom and maxHeadroom times the usage.
@@ -126,10 +111,10 @@ func (c *rateController) getMeanUsage(feedback Feedback) float64 {
 
 // updateRate takes the total cost that was admitted so far.
 func (c *rateController) updateRate(now clock.Instant, feedback Feedback, total float64, hasQueue bool) {
-	if feedback.Congestion == GeneralCongestion && feedback.Utilization < minCongestiveUtilization {
-		feedback.Congestion = NoCongestion
+	congestion := feedback.Congestion
+	if congestion == MinorityCongestion {
+		congestion = NoCongestion
 	}
-	congestion := max(feedback.Congestion, feedback.TransitCongestion)
 	c.adoptRanges(feedback.RangeShare)
 	c.updateSurge(now, feedback.Delay, hasQueue)
 	if elapsed := now.Sub(c.roundStartedAt); elapsed >= feedback.Delay {
@@ -239,7 +224,7 @@ func (c *rateController) decreaseRate(now clock.Instant, feedback Feedback, cong
 		return
 	}
 	floor := c.getFloor(congestedHeadroom)
-	if congestion == PartialCongestion && feedback.LeaderCount > 1 && feedback.QueueingLeaderCount == 0 {
+	if congestion == MildCongestion && feedback.LeaderCount > 1 && feedback.QueueingLeaderCount == 0 {
 		floor = max(floor, c.getMeanUsage(feedback)) // No leader alone sheds what the others carry.
 	}
 	usage := max(min(max(c.own.last, c.own.previous), c.rate), floor)

@@ -10,13 +10,7 @@ import (
 	"github.com/leasekv/leasekv/internal/engine/policy"
 )
 
-const (
-	maxBatchingLevel = 3
-	// slowHolderShare of the holders may be congested for reasons of their own, such as a busy host.
-	slowHolderShare = 0.15
-	// ownLoadUtilization is the utilization above which a node's own work explains its congestion.
-	ownLoadUtilization = 0.5
-)
+const maxBatchingLevel = 3
 
 // congestionState is the backpressure on writes.
 type congestionState struct {
@@ -30,8 +24,9 @@ type congestionState struct {
 	isCongested                       bool        // This node, as it reports to the voters.
 	isUplinkFull                      bool
 	lastUnqueuedAt, nextLogAt         clock.Instant
-	status                            policy.Congestion // The nodes that this node's proposals load.
-	transitDelay                      time.Duration     // Of those proposals, at many holders.
+	detector                          policy.CongestionDetector
+	// status is GeneralCongestion while most voters or most sites have a queue, whatever its cause.
+	status policy.Congestion
 }
 
 // RecordLoad tells the engine how long work waits for it and for a CPU. Only the Host can measure that.
@@ -47,9 +42,8 @@ func (e *Engine) getUtilizationPercent() uint64 {
 
 // holderLoad is what a voter knows of a holder's load.
 type holderLoad struct {
-	utilization       float64
-	transitDelay      time.Duration // Of this voter's proposals.
-	lastUnsaturatedAt clock.Instant // When the holder last kept up with its own work and with those proposals.
+	utilization  float64
+	transitDelay time.Duration // Of this voter's proposals.
 }
 
 func (e *Engine) buildLoadReport(voter *peer) message.LoadReport {
@@ -60,9 +54,6 @@ func (e *Engine) receiveLoadReport(s *voterStream, report message.LoadReport) {
 	s.load.utilization, s.load.transitDelay = float64(report.UtilizationPercent)/100, report.TransitDelay
 }
 
-// getMaxTransitDelay returns the queueing delay that no batching explains.
-func (e *Engine) getMaxTransitDelay() time.Duration { return e.timing.GetRenewalInterval() }
-
 // getOverloadLeadMargin returns the addition to the lead that hides from reads the queues with which the rate finds its limit.
 func (e *Engine) getOverloadLeadMargin() time.Duration {
 	if !e.leadership.admission.IsSurging(e.clock.now) || e.isFailoverRecent() {
@@ -71,62 +62,38 @@ func (e *Engine) getOverloadLeadMargin() time.Duration {
 	return e.grants.maxHolderRoundTrip
 }
 
-// congestionCounts counts the nodes of one role by what they last reported.
-type congestionCounts struct {
-	count, congestedCount int
-	utilizationSum        float64
-}
-
-func (c *congestionCounts) addNode(s *voterStream) {
-	c.count++
-	c.utilizationSum += s.load.utilization
-	if s.isCongested {
-		c.congestedCount++
-	}
-}
-
-func (c *congestionCounts) getMeanUtilization() float64 {
-	return c.utilizationSum / float64(max(c.count, 1))
-}
-
 // loadSummary describes the nodes that this node's proposals load.
 type loadSummary struct {
-	holders, voters congestionCounts
-	// hasOverloadedNode omits the nodes that are catching up, which must not slow the others.
-	hasOverloadedNode   bool
-	demands             []policy.Cost
-	queueingLeaderCount int
-	lateVoterCount      int
-	backlogCount        int             // Holders whose feed waits for its window.
-	transitDelays       []time.Duration // Of the holders with grants, in ascending order.
+	nodes                                           []policy.NodeLoad
+	demands                                         []policy.Cost
+	voterCount, queueingLeaderCount, lateVoterCount int
+	backlogCount                                    int // Holders whose feed waits for its window.
+	utilizationSum, voterUtilizationSum             float64
 }
 
 func (e *Engine) summarizeLoad() (load loadSummary) {
-	overloadTimeout := e.timing.Period / 8
-	if e.leadership.admission.IsSurging(e.clock.now) { // The surge is then a likelier cause than a stall.
-		overloadTimeout = e.timing.GetRenewalInterval()
-	}
 	for _, p := range e.peerList {
 		s := p.voterStream
 		if s == nil || e.clock.now.Sub(s.lastRequestAt) > e.timing.Period {
 			continue
 		}
-		if (!s.isCongested || s.load.utilization <= ownLoadUtilization) && s.load.transitDelay <= e.getMaxTransitDelay()*3/2 {
-			s.load.lastUnsaturatedAt = e.clock.now
+		node := policy.NodeLoad{
+			IsVoter: p.subscribedRangeCount > 0, IsLeader: p == e.self,
+			IsCongested: s.isCongested, Utilization: s.load.utilization, TransitDelay: s.load.transitDelay,
 		}
-		load.holders.addNode(s)
-		if p.subscribedRangeCount > 0 {
-			load.voters.addNode(s)
+		node.IsCatchingUp = !node.IsLeader && (!s.isGranted && !s.exclusion.IsExcluded() || node.IsVoter && (p.health >= impaired || p.isCatchingUp))
+		if configured := e.cluster.GetNode(p.id); configured != nil {
+			node.Site = configured.Site
+		}
+		load.nodes, load.utilizationSum = append(load.nodes, node), load.utilizationSum+node.Utilization
+		if node.IsVoter {
+			load.voterCount, load.voterUtilizationSum = load.voterCount+1, load.voterUtilizationSum+node.Utilization
 			if p != e.self && p.hasQueuedWrites {
 				load.queueingLeaderCount++
 			}
 			if p != e.self && p.queueDelay > e.timing.GetRenewalInterval() {
 				load.lateVoterCount++
 			}
-		}
-		if s.isGranted && (p.subscribedRangeCount == 0 || p.health < impaired && !p.isCatchingUp) || p == e.self {
-			load.hasOverloadedNode = load.hasOverloadedNode || e.clock.now.Sub(s.load.lastUnsaturatedAt) > overloadTimeout
-			load.transitDelays = append(load.transitDelays, s.load.transitDelay)
 		}
 		if s.demand > 0 {
 			load.demands = append(load.demands, s.demand)
@@ -135,49 +102,18 @@ func (e *Engine) summarizeLoad() (load loadSummary) {
 			load.backlogCount++
 		}
 	}
-	slices.Sort(load.transitDelays)
 	return load
 }
 
-// getSlowHolderCount returns how many holders may be congested for reasons of their own.
-func (load *loadSummary) getSlowHolderCount() int {
-	return max(int(slowHolderShare*float64(load.holders.count)), 2)
-}
-
-// getCommonTransitDelay returns the longest delay that more than the slow holders have.
-func (load *loadSummary) getCommonTransitDelay() time.Duration {
-	if index := len(load.transitDelays) - 1 - load.getSlowHolderCount(); index >= 0 {
-		return load.transitDelays[index]
-	}
-	return 0
-}
-
-func (e *Engine) getTransitCongestion() policy.Congestion {
-	switch limit := e.getMaxTransitDelay(); {
-	case e.congestionMonitor.transitDelay > 5*limit:
-		return policy.GeneralCongestion
-	case e.congestionMonitor.transitDelay > limit:
-		return policy.PartialCongestion
-	default:
-		return policy.NoCongestion
-	}
-}
-
-func (load *loadSummary) getCongestion() policy.Congestion {
-	switch {
-	case 2*load.voters.congestedCount > load.voters.count, load.holders.congestedCount > load.getSlowHolderCount():
-		return policy.GeneralCongestion
-	case load.hasOverloadedNode:
-		return policy.PartialCongestion
-	default:
-		return policy.NoCongestion
-	}
+// getMeanUtilization returns that of the voters or of all nodes, whichever is higher.
+func (load *loadSummary) getMeanUtilization() float64 {
+	return max(load.utilizationSum/float64(max(len(load.nodes), 1)), load.voterUtilizationSum/float64(max(load.voterCount, 1)))
 }
 
 // isUplinkFull reports whether most followers wait for their windows, or the replies of every other voter are late.
 func (load *loadSummary) isUplinkFull(followerCount int) bool {
 	return load.backlogCount > 1 && 2*load.backlogCount > followerCount ||
-		followerCount > 1 && load.lateVoterCount > 1 && load.lateVoterCount >= load.voters.count-1
+		followerCount > 1 && load.lateVoterCount > 1 && load.lateVoterCount >= load.voterCount-1
 }
 
 func (e *Engine) hasDiskQueue() bool {
@@ -217,7 +153,10 @@ func (e *Engine) updateOwnCongestion(isUplinkFull bool) {
 func (e *Engine) updateCongestion() {
 	load := e.summarizeLoad()
 	e.updateOwnCongestion(load.isUplinkFull(e.grants.followerCount))
-	e.congestionMonitor.status, e.congestionMonitor.transitDelay = load.getCongestion(), load.getCommonTransitDelay()
+	e.congestionMonitor.status = policy.NoCongestion
+	if e.congestionMonitor.detector.IsMajority(load.nodes, func(node policy.NodeLoad) bool { return node.IsCongested }) {
+		e.congestionMonitor.status = policy.GeneralCongestion
+	}
 	// The elections after a failure congest the voters briefly, and must not slow themselves down.
 	if e.congestionMonitor.status != policy.GeneralCongestion {
 		e.congestionMonitor.lastUncongestedAt = e.clock.now
@@ -225,17 +164,17 @@ func (e *Engine) updateCongestion() {
 		e.congestionMonitor.lastOverloadAt = e.clock.now
 	}
 	e.leadership.admission.Update(e.clock.now, policy.Feedback{
-		Congestion: e.congestionMonitor.status, TransitCongestion: e.getTransitCongestion(), HasDelayedReads: e.options.HasDelayedReads,
-		Utilization: max(load.holders.getMeanUtilization(), load.voters.getMeanUtilization()), AppendedCost: e.congestionMonitor.appendedCost,
+		Congestion: e.congestionMonitor.detector.DetectCongestion(e.clock.now, e.timing, load.nodes), HasDelayedReads: e.options.HasDelayedReads,
+		Utilization: load.getMeanUtilization(), AppendedCost: e.congestionMonitor.appendedCost,
 		RangeShare:  float64(e.leadership.rangeCount) / float64(max(e.self.subscribedRangeCount, e.leadership.rangeCount, 1)),
 		CommitDelay: e.leases.maxRoundTrip + 2*e.logWriter.GetLastWriteDuration(),
-		LeaderCount: load.voters.count, QueueingLeaderCount: load.queueingLeaderCount, Delay: e.grants.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),
+		LeaderCount: load.voterCount, QueueingLeaderCount: load.queueingLeaderCount, Delay: e.grants.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),
 	})
 	e.congestionMonitor.originWindow = e.leadership.admission.GetWindow(load.demands)
 	e.updateFlushInterval()
 }
 
-// isOverloadRecent reports whether most voters, or many holders, were congested within the last period.
+// isOverloadRecent reports whether most voters, or most sites, were congested within the last period.
 func (e *Engine) isOverloadRecent() bool {
 	return e.congestionMonitor.lastOverloadAt != 0 && e.clock.now.Sub(e.congestionMonitor.lastOverloadAt) < e.timing.Period
 }

@@ -183,7 +183,11 @@ func TestNetworkOverloadDelaysNoRead(t *testing.T) {
 				n.uplink.bytesPerSecond = 32e6
 			}
 		},
-		"one holder": func(s *simulation) { s.nodes[s.voterSiteCount].downlink.bytesPerSecond = 18.5e6 },
+		"most sites": func(s *simulation) {
+			for _, n := range s.nodes[len(s.nodes)/2-1:] {
+				n.downlink.bytesPerSecond = 18.5e6
+			}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -210,6 +214,36 @@ func TestNetworkOverloadDelaysNoRead(t *testing.T) {
 				require.Zero(t, writes.failureCount)
 				require.Zero(t, reads.failureCount)
 				require.Less(t, reads.maxLatency, 60*time.Millisecond)
+			})
+		})
+	}
+}
+
+// TestOneSlowLinkSlowsOnlyBulkWrites doubles a load that takes about two thirds of one holder's link.
+func TestOneSlowLinkSlowsOnlyBulkWrites(t *testing.T) {
+	t.Parallel()
+	for name, priority := range map[string]command.Priority{"ordinary": command.PipelinedPriority, "bulk": command.LowPriority} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			reserveLargeHeap(t)
+			runOnTopology(t, "world8", func(s *simulation) {
+				const steadyRate = 750
+				for _, n := range s.nodes {
+					n.cpuCosts = cpuCosts{perCall: 40 * time.Microsecond, perKiB: 7 * time.Microsecond}
+				}
+				slow := s.nodes[s.voterSiteCount]
+				slow.downlink.bytesPerSecond = 18.5e6
+				others := s.selectNodes(func(n *node) bool { return n != slow })
+				writes, reads := startOpenLoad(s, others, steadyRate, 16<<10), startOpenLoad(s, others, 1000, 0)
+				slowSiteReads := startOpenLoad(s, []*node{slow}, 100, 0)
+				s.runFor(8 * time.Second)
+				added := startOpenLoad(s, others, steadyRate, 16<<10)
+				added.priority = priority
+				measureLoads(s, 12*time.Second, writes, reads, slowSiteReads)
+				t.Logf("writes %+v, added %+v, reads %+v, at the slow site %+v", writes.loadCounts, added.loadCounts, reads.loadCounts, slowSiteReads.loadCounts)
+				require.Zero(t, writes.failureCount+reads.failureCount)
+				require.Less(t, reads.maxLatency, 60*time.Millisecond)
+				require.Equal(t, priority.IsBulk(), added.failureCount > 0)
 			})
 		})
 	}
