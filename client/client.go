@@ -55,6 +55,9 @@ type Options struct {
 	// ErrUncertain. It is off because every node then applies three records for each such write, in place of one
 	// (journal/go-client.md). Turn it on in a program that writes little and does not repeat failed writes.
 	ResendsAllWrites bool
+	// IsHighPriority makes every write urgent: in an overload it is admitted first, up to about 500 small writes a second at
+	// each leader. Use it in a second Client, for the few writes that must not wait. The nodes must support CLIENT PRIORITY HIGH.
+	IsHighPriority bool
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use.
@@ -92,6 +95,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	if err := c.loadCredentials(options, credentialsDirectory); err != nil {
 		return nil, err
 	}
+	c.identity.IsHighPriority = options.IsHighPriority
 	routerOptions.GetTLSConfig, routerOptions.GetProbeIdentity = c.getTLSConfig, func() routing.Identity { return c.identity }
 	if c.router, err = routing.Connect(ctx, routerOptions); err != nil {
 		return nil, err

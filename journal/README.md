@@ -25,6 +25,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 
 ## Overload and slow machines
 
+- [One admission queue that starts open](admission-queue.md)
 - [Admission by transit delay](admission.md)
 - [Overload](overload.md)
 - [A slow machine must delay no other site](slow-machines.md)

@@ -93,6 +93,7 @@ func (c *initCommand) buildFile() (*config.File, error) {
 		}
 	}
 	file := config.NewFile()
+	file.Visibility.UrgentKeys = []string{config.FreezeKeyPattern}
 	file.ClusterClientPortOffset = config.StandardClusterClientPortOffset
 	file.CopiesPerSite, file.SeparatesCopyHosts = layout.chooseCopyCount(), true
 	file.DeploymentID, file.BootstrapBefore = config.GenerateDeploymentID(), config.NewBootstrapDeadline(time.Now())

@@ -62,7 +62,7 @@ type Protocol struct {
 	QueueingLevel float64 `json:"queueing_level"`
 	// Utilization is the share of its CPUs that the process uses, or of the time that the engine runs, if that is higher.
 	Utilization float64 `json:"utilization"`
-	// WriteRateLimit is the rate at which a leader now proposes writes of 2 KiB, per second. It follows demand.
+	// WriteRateLimit is the number of ordinary writes of 2 KiB that a leader admits in a second, or zero if it sets no limit.
 	WriteRateLimit float64 `json:"write_rate_limit"`
 
 	RangeCount           int `json:"range_count"`

@@ -72,7 +72,8 @@ func (f *File) BuildAt(path string) (*Config, error) {
 
 // ApplySharedSetting returns period and visibility after an assignment to one of their keys.
 func ApplySharedSetting(assignment string, period time.Duration, visibility Visibility) (time.Duration, Visibility, error) {
-	visibility.UnscheduledKeys = slices.Clone(visibility.UnscheduledKeys) // The decoder reuses the array.
+	// The decoder reuses the arrays.
+	visibility.UnscheduledKeys, visibility.UrgentKeys = slices.Clone(visibility.UnscheduledKeys), slices.Clone(visibility.UrgentKeys)
 	file := File{LeasePeriod: period.String(), Visibility: visibility}
 	check := validator{errors: []error{file.ApplySettings([]string{assignment})}}
 	period = check.parseSharedSettings(&file)

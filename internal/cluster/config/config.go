@@ -78,11 +78,16 @@ type Clock struct {
 	SiteAsymmetries map[string]time.Duration
 }
 
+// FreezeKeyPattern is the element of Visibility.UrgentKeys in a new cluster.
+const FreezeKeyPattern = "*:freeze"
+
 // Visibility configures scheduled visibility.
 type Visibility struct {
 	Mode             VisibilityMode `json:"mode" toml:"mode" comment:"Which writes become visible at a scheduled time: all, recent or none."`
 	UnscheduledKeys  []string       `json:"unscheduled_keys" toml:"unscheduled_keys" comment:"Glob patterns of keys that are never scheduled."`
 	LeadCoversExpiry bool           `json:"lead_covers_expiry" toml:"lead_covers_expiry" comment:"Schedule far enough ahead to cover the expiry of a failed holder's lease."`
+	// UrgentKeys is omitted if empty, because release b1d367f refuses a file with it.
+	UrgentKeys []string `json:"urgent_keys,omitempty" toml:"urgent_keys,omitempty" comment:"Glob patterns of keys whose writes are admitted first."`
 }
 
 // Addresses holds the host:port of each server of a node.
@@ -126,6 +131,9 @@ func (c *Config) GetDigest() string {
 		c.LeasePeriod, c.Visibility.Mode, c.Visibility.UnscheduledKeys, c.Visibility.LeadCoversExpiry)
 	if c.ShardCount != 0 { // An earlier release has no such key, and must compute the same digest.
 		encoded = fmt.Append(encoded, c.ShardCount)
+	}
+	if len(c.Visibility.UrgentKeys) > 0 {
+		encoded = fmt.Appendf(encoded, " %q", c.Visibility.UrgentKeys)
 	}
 	digest := sha256.Sum256(encoded)
 	return hex.EncodeToString(digest[:8])

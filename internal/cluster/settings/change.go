@@ -32,6 +32,7 @@ var ErrOtherUsersFile = errors.New("this node's users.toml differs from the most
 // exampleValues has each key that Change.Assignments can name.
 var exampleValues = map[string]string{
 	leasePeriodKey: "3s", "visibility.mode": "recent", "visibility.unscheduled_keys": `["*:freeze"]`, "visibility.lead_covers_expiry": "true",
+	urgentKeysKey: `["*:freeze"]`,
 }
 
 // Change is a request to change the settings.
@@ -140,6 +141,9 @@ func (s *Settings) applyAssignment(assignment string, change Change, defaults De
 	period, visibility, err := config.ApplySharedSetting(assignment, periods.Current, s.getVisibility(defaults))
 	if err != nil {
 		return fmt.Errorf("%w\nan example is '%s=%s'", err, key, exampleValues[key])
+	}
+	if key != leasePeriodKey && len(visibility.UrgentKeys) > 0 && !s.ClusterVersion.SupportsUrgentKeys() {
+		return fmt.Errorf("%s needs cluster version %d, and the cluster has %d; run leasekv upgrade finish", urgentKeysKey, topology.ClusterVersion9, s.ClusterVersion)
 	}
 	if key == leasePeriodKey {
 		s.LeasePeriods = LeasePeriods{Current: period, Max: max(periods.Max, period), Confirmed: periods.Confirmed}

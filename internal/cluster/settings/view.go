@@ -11,6 +11,7 @@ import (
 
 const (
 	leasePeriodKey = "lease_period"
+	urgentKeysKey  = "visibility.urgent_keys"
 	// UsersKey names the users in status.Settings.SettingDigests.
 	UsersKey = "users"
 )
@@ -41,10 +42,14 @@ func (s *Settings) BuildView(defaults Defaults) View {
 // GetValues returns the settings that are in force at a node.
 func (s *Settings) GetValues(defaults Defaults) Values {
 	visibility := s.getVisibility(defaults)
-	return Values{
+	values := Values{
 		leasePeriodKey: s.GetLeasePeriods(defaults.LeasePeriod).Current.String(), "visibility.mode": string(visibility.Mode),
 		"visibility.unscheduled_keys": append([]string{}, visibility.UnscheduledKeys...), "visibility.lead_covers_expiry": visibility.LeadCoversExpiry,
 	}
+	if len(visibility.UrgentKeys) > 0 { // Otherwise the digest of the values equals that of release b1d367f.
+		values[urgentKeysKey] = visibility.UrgentKeys
+	}
+	return values
 }
 
 func (s *Settings) getVisibility(defaults Defaults) config.Visibility {

@@ -77,6 +77,7 @@ func (m *Manifest) createLayout(options Options) (*config.File, error) {
 	memoryLimit := memorySize / 2 / uint64(nodeCount)
 
 	file := config.NewFile()
+	file.Visibility.UrgentKeys = []string{config.FreezeKeyPattern}
 	file.ClusterClientPortOffset = getClusterClientPortOffset(nodeCount)
 	file.DeploymentID = config.GenerateDeploymentID()
 	file.RangeCount = cmp.Or(options.RangeCount, DefaultRangeCount)

@@ -56,6 +56,21 @@ func (m StreamReset) AppendTo(buffer []byte) []byte {
 // ReadNumber decodes a StreamReset, a Release or a ReleasedTerm.
 func (d *Decoder) ReadNumber() uint64 { return d.body.ReadUvarint() }
 
+// finishWithOptionalNumber ends a record with a field that is omitted if it is zero.
+func finishWithOptionalNumber(buffer []byte, offset int, number uint64) []byte {
+	if number != 0 {
+		buffer = binary.AppendUvarint(buffer, number)
+	}
+	return finishRecord(buffer, offset, 0)
+}
+
+func (d *Decoder) readOptionalNumber() uint64 {
+	if !d.body.HasMore() {
+		return 0
+	}
+	return d.ReadNumber()
+}
+
 // VoterReport answers a HolderReport.
 type VoterReport struct {
 	RankIncrease                               uint64
@@ -65,14 +80,17 @@ type VoterReport struct {
 	MaxHolderRoundTrip                         time.Duration
 	// Clock lacks ReceivedAt, which the holder sets.
 	Clock clock.Exchange
+	// BulkRate is as in policy.OriginLimits. Release b1d367f omits it.
+	BulkRate uint64
 }
 
 // AppendTo appends the record.
 func (m VoterReport) AppendTo(buffer []byte) []byte {
-	return appendRecord(buffer, VoterReportKind, 0, m.RankIncrease, uint64(m.Health), uint64(m.BatchingLevel),
+	buffer, offset := beginRecord(buffer, VoterReportKind, 0, m.RankIncrease, uint64(m.Health), uint64(m.BatchingLevel),
 		m.FollowerCount, m.Window, m.UtilizationPercent,
 		wire.EncodeBool(m.IsCongested), wire.EncodeBool(m.IsCatchingUp), wire.EncodeBool(m.HasQueuedWrites), field.EncodeDuration(m.MaxHolderRoundTrip),
 		uint64(m.Clock.SentAt), uint64(m.Clock.HoldTime), uint64(m.Clock.LatestAtRequest), uint64(m.Clock.EarliestAtReply), wire.EncodeBool(m.Clock.HasSource))
+	return finishWithOptionalNumber(buffer, offset, m.BulkRate)
 }
 
 // ReadVoterReport decodes the current record.
@@ -86,6 +104,7 @@ func (d *Decoder) ReadVoterReport() VoterReport {
 			SentAt: clock.Instant(r.ReadUvarint()), HoldTime: time.Duration(r.ReadUvarint()),
 			LatestAtRequest: int64(r.ReadUvarint()), EarliestAtReply: int64(r.ReadUvarint()), HasSource: r.ReadBool(),
 		},
+		BulkRate: d.readOptionalNumber(),
 	}
 }
 

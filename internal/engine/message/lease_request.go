@@ -75,17 +75,20 @@ type LoadReport struct {
 	UtilizationPercent uint64
 	// TransitDelay is the time for which the entries that the voter proposes queue on their way to the holder.
 	TransitDelay time.Duration
+	// BulkBacklog is the cost of the bulk writes for the voter that wait at the holder. Release b1d367f omits it.
+	BulkBacklog uint64
 }
 
 // AppendTo appends the record.
 func (m LoadReport) AppendTo(buffer []byte) []byte {
-	return appendRecord(buffer, LoadReportKind, 0, m.UtilizationPercent, field.EncodeDuration(m.TransitDelay))
+	buffer, offset := beginRecord(buffer, LoadReportKind, 0, m.UtilizationPercent, field.EncodeDuration(m.TransitDelay))
+	return finishWithOptionalNumber(buffer, offset, m.BulkBacklog)
 }
 
 // ReadLoadReport decodes the current record.
 func (d *Decoder) ReadLoadReport() LoadReport {
 	r := &d.body
-	return LoadReport{UtilizationPercent: r.ReadUvarint(), TransitDelay: field.ReadDuration(r)}
+	return LoadReport{UtilizationPercent: r.ReadUvarint(), TransitDelay: field.ReadDuration(r), BulkBacklog: d.readOptionalNumber()}
 }
 
 // SubscriptionFlags describes a holder's role in a range.

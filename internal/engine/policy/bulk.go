@@ -2,38 +2,53 @@ package policy
 
 import (
 	"cmp"
-	"math"
 	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
 )
 
-// bulkGrowthFactor applies in each round without delayed reads.
-const bulkGrowthFactor = 1.04
+const (
+	// maxBulkGrowth is the multiple of its usage by which a leader raises the bulk rate on idle CPUs.
+	maxBulkGrowth = 15
+	// minBulkRate applies where ordinary writes would have to yield. A minority cannot lower the rate below minRate.
+	minBulkRate = minRate / 10
+	// slowGrowthDuration is the time after a decrease in which only minGrowth applies.
+	slowGrowthDuration = 5 * time.Second
+)
 
-// bulkLimiter slows bulk writes as soon as they delay reads, which is well before the nodes are congested.
+// bulkLimiter gives bulk writes the capacity that is idle. They get backpressure instead of refusals, so their rate can start
+// low, and fall as soon as any node has a queue or this node's reads wait for a CPU.
 type bulkLimiter struct {
-	admittedCost Cost // Of all bulk writes so far.
-	usage        usageMeter
-	rate         float64 // Zero is no limit.
+	rate             float64
+	slowGrowthEndsAt clock.Instant
 }
 
-func (l *bulkLimiter) finishRound(duration time.Duration, feedback Feedback) {
-	l.usage.finishRound(float64(l.admittedCost), duration)
-	switch usage := max(l.usage.last, l.usage.previous); {
-	case usage == 0:
-		l.rate = 0
-	case feedback.Congestion == MinorityCongestion, feedback.HasDelayedReads != nil && feedback.HasDelayedReads() && feedback.Utilization >= minCongestiveUtilization:
-		l.rate = max(decreaseFactor*min(usage, cmp.Or(l.rate, usage)), minRate)
-	case l.rate < 2*usage:
-		l.rate *= bulkGrowthFactor
+func (l *bulkLimiter) getRate() float64 { return cmp.Or(l.rate, minRate) }
+
+func (l *bulkLimiter) finishRound(now clock.Instant, feedback Feedback, usage *[ClassCount]usageMeter) {
+	bulk := &usage[BulkClass]
+	if bulk.getPeak() > 0 && (feedback.Congestion > NoCongestion || feedback.areReadsDelayed()) {
+		factor, floor := decreaseFactor, min(l.getRate(), minRate)
+		if feedback.Congestion >= MildCongestion {
+			factor, floor = decreaseFactor*decreaseFactor, minBulkRate
+		} else if feedback.Congestion == NoCongestion && l.getRate() < usage[OrdinaryClass].getLast() {
+			factor = 1 / decreaseFactor // Ordinary writes are the main cause of the reads' delay.
+		}
+		l.rate, l.slowGrowthEndsAt = max(factor*min(l.getRate(), max(bulk.getPeak(), minRate)), floor), now.Add(slowGrowthDuration)
+		return
 	}
+	growth := min(max(getIdleGrowth(feedback.Utilization)/3, minGrowth), maxBulkGrowth)
+	target := max(bulk.getSustained(2)+growth*(bulk.getSustained(2)+usage[OrdinaryClass].getSustained(2)), minRate)
+	slowTarget := l.getRate() * (1 + minGrowth)
+	if feedback.HasBulkBacklog && l.rate < 2*bulk.getPeak() {
+		target = max(target, slowTarget)
+	}
+	if now < l.slowGrowthEndsAt {
+		target = min(target, slowTarget)
+	}
+	l.rate = max(target, l.rate+(target-l.rate)*getDecayWeight(feedback))
 }
 
-// getCeiling returns the highest rate of all writes, given their last usage. The other writes go first, and can always
-// double at once, as after a failover.
-func (l *bulkLimiter) getCeiling(totalUsage float64) float64 {
-	if l.rate == 0 {
-		return math.Inf(1)
-	}
-	otherUsage := totalUsage - l.usage.last
-	return otherUsage + max(l.rate, otherUsage)
+func (f *Feedback) areReadsDelayed() bool {
+	return f.HasDelayedReads != nil && f.HasDelayedReads() && f.Utilization >= minCongestiveUtilization
 }

@@ -35,15 +35,22 @@ func (w *commitWindow) hasCapacity(now clock.Instant, maxUsage float64) bool {
 	return usage < maxUsage || usage < burstGain*maxUsage && !w.hasRecentQueue()
 }
 
-// CommitOffsets has the offset of the last Ticket of some writes, and those that AdmitExpansion has set for them.
+// CommitOffsets has the last offsets that AdmitWrite and AdmitExpansion have given to some writes.
 type CommitOffsets struct {
-	Request   DeliveryOffset
+	requests  [ClassCount]DeliveryOffset
 	expansion [2]DeliveryOffset
+}
+
+// AddRequest takes a result of AdmitWrite.
+func (o *CommitOffsets) AddRequest(class Class, offset DeliveryOffset) {
+	o.requests[class] = max(o.requests[class], offset)
 }
 
 // RecordCommit takes the offsets of committed writes.
 func (a *Admission[Write]) RecordCommit(now clock.Instant, offsets CommitOffsets) {
-	a.commits.ConfirmWrites(now, offsets.Request)
+	for class, offset := range offsets.requests {
+		a.commits[class].ConfirmWrites(now, offset)
+	}
 	for class, offset := range offsets.expansion {
 		a.expansion[class].commits.ConfirmWrites(now, offset)
 	}
@@ -51,7 +58,9 @@ func (a *Admission[Write]) RecordCommit(now clock.Instant, offsets CommitOffsets
 
 // DiscardWrites takes the offsets of writes whose commit this leader will not see.
 func (a *Admission[Write]) DiscardWrites(offsets CommitOffsets) {
-	a.commits.DiscardWrites(offsets.Request)
+	for class, offset := range offsets.requests {
+		a.commits[class].DiscardWrites(offset)
+	}
 	for class, offset := range offsets.expansion {
 		a.expansion[class].commits.DiscardWrites(offset)
 	}

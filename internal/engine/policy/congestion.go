@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"slices"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
@@ -14,8 +15,8 @@ const (
 	NoCongestion Congestion = iota
 	// MinorityCongestion is a queue at any node. It slows bulk writes.
 	MinorityCongestion
-	// MildCongestion is a short transit delay at most voters or most sites, which a change of route can cause too. It slows
-	// only the ordinary writes above the steady usage.
+	// MildCongestion is a saturated voter, or a short transit delay at most voters or most sites. A slow machine or a change
+	// of route can cause those too, so it slows only the ordinary writes above the steady usage.
 	MildCongestion
 	// GeneralCongestion is a queue at the leader, at most voters or at most sites. It slows all ordinary writes.
 	GeneralCongestion
@@ -24,8 +25,8 @@ const (
 const (
 	// Below minCongestiveUtilization other processes cause a node's queue, and fewer writes would relieve it little.
 	minCongestiveUtilization = 0.25
-	// A single node counts only from a higher utilization: for bulk writes, and as the leader for ordinary ones.
-	minSoleNodeUtilization, minLeaderUtilization = 0.5, 0.8
+	// A single node's queue slows bulk writes above busyUtilization, and a voter's also ordinary ones above saturatedUtilization.
+	busyUtilization, saturatedUtilization = 0.5, 0.8
 	// generalTransitFactor relates the transit delays of GeneralCongestion and MildCongestion.
 	generalTransitFactor = 5
 )
@@ -38,14 +39,19 @@ type NodeLoad struct {
 	IsCatchingUp bool
 	IsCongested  bool
 	Utilization  float64
-	// TransitDelay is that of the leader's entries.
-	TransitDelay time.Duration
+	// TransitDelay is that of the leader's entries at the node, and ReverseDelay that of the node's own at the leader.
+	TransitDelay, ReverseDelay time.Duration
+}
+
+func (n NodeLoad) hasQueueAbove(utilization float64) bool {
+	return n.IsCongested && n.Utilization > utilization
 }
 
 // CongestionDetector derives the Congestion from the nodes' reports.
 type CongestionDetector struct {
-	lastUnqueuedAt clock.Instant
-	siteBalances   map[string]int // Reused by IsMajority.
+	lastUnqueuedAt  clock.Instant
+	hasTransitQueue bool           // At most voters or most sites.
+	siteBalances    map[string]int // Reused by IsMajority.
 }
 
 // IsMajority reports whether isSelected accepts most voters or most sites. A site counts with half of its nodes.
@@ -75,24 +81,52 @@ func (d *CongestionDetector) IsMajority(nodes []NodeLoad, isSelected func(NodeLo
 // DetectCongestion is called at each renewal.
 func (d *CongestionDetector) DetectCongestion(now clock.Instant, timing Timing, nodes []NodeLoad) Congestion {
 	maxTransitDelay := timing.GetRenewalInterval() // Batching explains that much.
-	var hasQueue, isLeaderSaturated bool
+	congestion := d.detectTransitCongestion(maxTransitDelay, nodes)
+	if d.IsMajority(nodes, func(node NodeLoad) bool { return node.hasQueueAbove(minCongestiveUtilization) }) {
+		return GeneralCongestion
+	}
+	hasQueue := false
 	for _, node := range nodes {
-		hasQueue = hasQueue || !node.IsCatchingUp && (node.IsCongested && node.Utilization > minSoleNodeUtilization || node.TransitDelay > maxTransitDelay*3/2)
-		isLeaderSaturated = isLeaderSaturated || node.IsLeader && node.IsCongested && node.Utilization > minLeaderUtilization
+		switch {
+		case node.IsCatchingUp:
+		case node.IsLeader && node.hasQueueAbove(saturatedUtilization):
+			return GeneralCongestion
+		case node.IsVoter && node.hasQueueAbove(saturatedUtilization):
+			congestion = max(congestion, MildCongestion)
+		case node.hasQueueAbove(busyUtilization) || node.TransitDelay > maxTransitDelay*3/2:
+			hasQueue = true
+		}
 	}
 	if !hasQueue {
 		d.lastUnqueuedAt = now
+	} else if now.Sub(d.lastUnqueuedAt) > timing.GetRenewalInterval() {
+		congestion = max(congestion, MinorityCongestion)
 	}
+	return congestion
+}
+
+// HasTransitQueue reports whether the last DetectCongestion found transit delays at most voters or most sites.
+func (d *CongestionDetector) HasTransitQueue() bool { return d.hasTransitQueue }
+
+// detectTransitCongestion reports a queue until a third of maxDelay has drained, or the rates would keep it for ever.
+func (d *CongestionDetector) detectTransitCongestion(maxDelay time.Duration, nodes []NodeLoad) Congestion {
+	threshold := maxDelay
+	if d.hasTransitQueue {
+		threshold = maxDelay * 2 / 3
+	}
+	// A voter whose uplink is full delays the leader's entries only at the holders that it feeds. Its own entries show that
+	// queue, and count for both ends of their path.
+	hasFullUplink := func(node NodeLoad) bool { return !node.IsCatchingUp && node.ReverseDelay > maxDelay }
+	hasReverseDelay := slices.ContainsFunc(nodes, hasFullUplink)
+	d.hasTransitQueue = d.IsMajority(nodes, func(node NodeLoad) bool {
+		return node.TransitDelay > threshold || hasFullUplink(node) || node.IsLeader && hasReverseDelay
+	})
 	switch {
-	case isLeaderSaturated || d.IsMajority(nodes, func(node NodeLoad) bool {
-		return node.IsCongested && node.Utilization >= minCongestiveUtilization || node.TransitDelay > generalTransitFactor*maxTransitDelay
-	}):
-		return GeneralCongestion
-	case d.IsMajority(nodes, func(node NodeLoad) bool { return node.TransitDelay > maxTransitDelay }):
-		return MildCongestion
-	case now.Sub(d.lastUnqueuedAt) > timing.GetRenewalInterval():
-		return MinorityCongestion
-	default:
+	case !d.hasTransitQueue:
 		return NoCongestion
+	case d.IsMajority(nodes, func(node NodeLoad) bool { return node.TransitDelay > generalTransitFactor*maxDelay }):
+		return GeneralCongestion
+	default:
+		return MildCongestion
 	}
 }

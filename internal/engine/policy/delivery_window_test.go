@@ -24,17 +24,15 @@ func TestLostWritesDoNotKeepADeliveryWindowFull(t *testing.T) {
 
 func TestAdmissionWaitsForCommits(t *testing.T) {
 	var admission Admission[int]
-	var tickets [2*burstGain + 1]Ticket[int]
 	now := clock.Instant(time.Hour)
-	for index := range tickets {
-		now = now.Add(burstDuration)
-		admission.IssueTicket(now, &tickets[index], index, 0, maxDeliveryCharge)
+	var offsets CommitOffsets
+	for range 2 * burstGain {
+		require.True(t, admission.CanAdmitAtOnce(now, OrdinaryClass))
+		offsets.AddRequest(OrdinaryClass, admission.AdmitWrite(now, OrdinaryClass, maxDeliveryCharge))
 	}
-	now = now.Add(burstDuration)
-	_, isAdmitted := admission.AdmitNextWrite(now)
-	require.False(t, isAdmitted)
-	admission.RecordCommit(now, CommitOffsets{Request: tickets[0].Offset})
-	index, isAdmitted := admission.AdmitNextWrite(now)
-	require.True(t, isAdmitted)
-	require.Equal(t, len(tickets)-1, index)
+	require.False(t, admission.CanAdmitAtOnce(now, OrdinaryClass))
+	ticket := admission.Queue.AddWrite(now, 0, Flow{}, maxDeliveryCharge)
+	require.Nil(t, admission.FindDueTicket(now))
+	admission.RecordCommit(now, offsets)
+	require.Same(t, ticket, admission.FindDueTicket(now))
 }

@@ -16,7 +16,7 @@ const (
 	// A small expansion has its own expansionLimiter, since one large expansion can fill a window several times over.
 	maxSmallExpansion = 16 << 10
 	// largeExpansionBurst is the unused credit that accumulates for large expansions, whose window then limits a burst.
-	// The rate of an idle leader would admit only two of the largest values a second.
+	// minRate would admit only two of the largest values a second.
 	largeExpansionBurst Cost = 4096
 )
 
@@ -45,7 +45,7 @@ func GetExpansionPriority(size int, hasWrites, isPipelined bool) ExpansionPriori
 }
 
 type expansionLimiter struct {
-	credit  Cost
+	bucket  tokenBucket
 	commits commitWindow
 }
 
@@ -57,19 +57,17 @@ func getExpansionClass(size int) int {
 	return 1
 }
 
-func (a *Admission[Write]) addExpansionCredit(earned, maxCredit Cost) {
-	small, large := &a.expansion[0], &a.expansion[1]
-	small.credit, large.credit = min(small.credit+earned, maxCredit), min(large.credit+earned, max(maxCredit, largeExpansionBurst))
-}
-
 // HasCapacityForExpansion reports whether an entry with an expansion of size bytes may be proposed now.
 func (a *Admission[Write]) HasCapacityForExpansion(now clock.Instant, size int, priority ExpansionPriority) bool {
 	if size <= maxUnchargedExpansion {
 		return true
 	}
-	a.updateCredit(now)
-	limiter := &a.expansion[getExpansionClass(size)]
-	hasCapacity := limiter.credit >= -Cost(priority)*a.getMaxCharge() && limiter.commits.hasCapacity(now, 1+float64(priority)/2) && a.HasCapacityForSize(now, size)
+	limiter, rate, burst := &a.expansion[getExpansionClass(size)], a.rates.getRate(OrdinaryClass), burstDuration
+	if size > maxSmallExpansion {
+		burst = max(burst, time.Duration(float64(largeExpansionBurst)/rate*float64(time.Second)))
+	}
+	credit := limiter.bucket.addCredit(now, rate, burst)
+	hasCapacity := credit >= -Cost(priority)*limiter.bucket.convertToCost(maxChargeDuration) && limiter.commits.hasCapacity(now, 1+float64(priority)/2) && a.HasCapacityForSize(now, size)
 	if !hasCapacity {
 		a.expansionWaitsUntil = now.Add(burstDuration)
 	}
@@ -92,9 +90,9 @@ func (a *Admission[Write]) HasWaitingExpansion(now clock.Instant) bool {
 
 // AdmitExpansion charges an expansion of size bytes, and advances offsets.
 // The window counts all of it, since it delays no write without an expansion.
-func (a *Admission[Write]) AdmitExpansion(now clock.Instant, size int, offsets *CommitOffsets) {
+func (a *Admission[Write]) AdmitExpansion(now clock.Instant, writeClass Class, size int, offsets *CommitOffsets) {
 	if class := getExpansionClass(size); size > maxUnchargedExpansion {
-		a.chargeCredit(&a.expansion[class].credit, GetCost(size)-GetCost(0))
+		a.chargeCost(&a.expansion[class].bucket, writeClass, GetCost(size)-GetCost(0))
 		offsets.expansion[class] = a.expansion[class].commits.addBytes(now, size)
 	}
 }

@@ -1,6 +1,9 @@
 package policy
 
 import (
+	"cmp"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
@@ -9,14 +12,15 @@ import (
 // Feedback is what the nodes that a leader's writes load have reported.
 type Feedback struct {
 	Congestion Congestion
-	// Utilization is the mean of the voters or of the holders. It sets only the step by which the rate grows.
+	// HasTransitQueue is set if the network may cause Congestion.
+	HasTransitQueue bool
+	// Utilization is the mean of the voters or of all nodes.
 	Utilization float64
-	// AppendedCost is the total of all leaders' writes that this node has appended, which have caused that utilization.
+	// AppendedCost is the total of the writes that this node has appended, of LeaderCount leaders.
 	AppendedCost Cost
-	// LeaderCount counts those leaders, and QueueingLeaderCount the other ones that compete for the idle capacity.
-	LeaderCount, QueueingLeaderCount int
-	// RangeShare is the share of those ranges that this node leads.
-	RangeShare float64
+	LeaderCount  int
+	// HasBulkBacklog is set while bulk writes wait at an origin.
+	HasBulkBacklog bool
 	// HasDelayedReads, if not nil, reports whether this node's clients wait for a CPU. It is called only during bulk writes.
 	HasDelayedReads func() bool
 	// Delay is the time until the effect of a change is reported, and the length of a round.
@@ -26,208 +30,221 @@ type Feedback struct {
 }
 
 const (
-	// minRate, in units per second, plays the part of TCP's initial window: it is enough to measure a node with.
-	minRate = 500
+	// minRate is the lowest limit of a class, in units per second, and openRate stands for none.
+	minRate, openRate = 500, 1e7
 	// decreaseFactor applies once for each round with congestion.
 	decreaseFactor = 0.8
-	// Without congestion the rate is between minHeadroom and maxHeadroom times the usage.
-	minHeadroom, maxHeadroom = 1.05, 16
-	// The rate is at least steadyHeadroom times the steady usage, or congestedHeadroom times during and just after congestion.
-	steadyHeadroom, congestedHeadroom = 1.3, 1.1
-	// After congestion the rate takes plateauRoundCount rounds to reach plateauShare of the measured capacity. It takes half
-	// as many after the first episode in confirmationPeriod, whose cause may be a stall or a path in slow start.
-	plateauRoundCount, plateauShare = 6, 0.95
-	confirmationPeriod              = 15 * time.Second
-	// steadyPeriod is the time constant of steadyUsage, and of the decay of an unused rate.
-	steadyPeriod = 5 * time.Second
-	// riseWeight is the share of a higher usage that steadyUsage adopts in a round without congestion.
-	riseWeight = 0.25
-	// One slow node must not limit the cluster for ever, so the floor rises by one step after so many rounds at it.
-	maxFloorRoundCount = 30
+	// After congestion the limit is resumeShare of the measured capacity, and grows by n times growthStep in round n.
+	resumeShare, growthStep = 0.94, 0.002
+	// From slowGrowthRoundCount rounds on, the measured capacity was too low, and the growth accelerates.
+	slowGrowthRoundCount = 20
+	// A limit is at least steadyHeadroom times the steady usage. That decays with the time constant steadyPeriod, once
+	// GeneralCongestion has outlasted transientRoundCount rounds, which a failover or a pause explains.
+	steadyHeadroom      = 1.1
+	steadyPeriod        = 5 * time.Second
+	transientRoundCount = 3
+	// A usage above maxRiseFactor times that of the last rounds is a steep rise.
+	maxRiseFactor = 1.3
+	// minGrowth is the share by which a usage may rise in a round at any utilization.
+	minGrowth = 0.04
 )
 
-// usageMeter has the rates of the last two rounds.
-type usageMeter struct{ total, last, previous float64 }
-
-func (m *usageMeter) finishRound(total float64, duration time.Duration) {
-	*m = usageMeter{total: total, last: (total - m.total) / duration.Seconds(), previous: m.last}
+// usageMeter has the rates of the last rounds, from the newest.
+type usageMeter struct {
+	total Cost
+	rates [transientRoundCount + 1]float64
 }
 
-// getSustainedUsage returns the usage that has lasted long enough to show in the utilization.
-func (m *usageMeter) getSustainedUsage() float64 { return min(m.last, m.previous) }
+func (m *usageMeter) finishRound(total Cost, duration time.Duration) {
+	copy(m.rates[1:], m.rates[:])
+	m.rates[0], m.total = float64(total-m.total)/duration.Seconds(), total
+}
+
+func (m *usageMeter) getLast() float64 { return m.rates[0] }
+
+// getPeak returns the usage that can have caused the congestion that is reported now.
+func (m *usageMeter) getPeak() float64 { return max(m.rates[0], m.rates[1]) }
+
+// getSustained returns the lowest usage of the last roundCount rounds.
+func (m *usageMeter) getSustained(roundCount int) float64 { return slices.Min(m.rates[:roundCount]) }
 
 // congestionEpisode is a sequence of congested rounds. The bottleneck is busy throughout, and its queue is as long at
 // the end as at the start, so the mean usage is this leader's share of the capacity.
 type congestionEpisode struct {
-	usageSum                        float64
-	decreaseCount                   int
-	lastDecreaseAt, lastCongestedAt clock.Instant
-	plateauDelay                    time.Duration
+	usageSum         float64
+	decreaseCount    int
+	generalCount     int // Of the last decreases, for GeneralCongestion.
+	lastDecreaseAt   clock.Instant
+	hadTransitQueue  bool
+	growthRoundCount int // Since its end.
 }
 
-// rateController finds the rate just below the one at which queues form.
+type limitState struct {
+	limit   float64
+	episode congestionEpisode
+}
+
+// rateController sets no limit on ordinary writes until queues form, and then finds the rate just below that.
 type rateController struct {
-	rate     float64
-	headroom float64 // The factor by which the usage may grow at once; zero during congestion and its avoidance.
+	// limit follows congestion, and ceiling the utilization. Each is zero if there is none.
+	limit, ceiling    float64
+	ceilingRoundCount int
+	episode           congestionEpisode
+	// undo has limit and episode from before the current episode, while that may prove spurious.
+	undo            *limitState
+	lastCongestedAt clock.Instant
+	bulk            bulkLimiter
 
-	rangeShare     float64
+	admittedCosts  [ClassCount]Cost
 	roundStartedAt clock.Instant
-	own, all       usageMeter // Of this leader, and of all leaders of its ranges.
-	hadQueue       bool       // At roundStartedAt.
-	// steadyUsage follows the usage while nothing queues, and decays while general congestion outlasts the decreases.
-	steadyUsage                 float64
-	generalRoundCount           int // Consecutive rounds with general congestion.
-	floorRoundCount             int // Consecutive rounds in which writes queued at the lowest rate.
-	surgeStartedAt, surgeEndsAt clock.Instant
-	usageBeforeSurge            float64
-	lastUncongestedAt           clock.Instant
-	episode                     congestionEpisode
-	bulk                        bulkLimiter
+	usage          [ClassCount]usageMeter
+	clusterUsage   usageMeter // Of all leaders.
+	// steadyUsage is the rate of ordinary writes that the nodes have carried without a queue.
+	steadyUsage float64
+	// rise runs out of credit when the usage rises faster than the holders can report its effect.
+	rise         tokenBucket
+	marginEndsAt clock.Instant
 }
 
-// GetRate returns the current limit, in writes of 2 KiB per second.
-func (c *rateController) GetRate() float64 {
-	return min(max(c.rate, minRate), c.bulk.getCeiling(c.own.last))
-}
-
-// IsSurging reports whether the rate is probing for the capacity, which it finds only by exceeding it for a round or two.
-func (c *rateController) IsSurging(now clock.Instant) bool {
-	return now < c.surgeEndsAt && c.rate < c.bulk.getCeiling(c.own.last)
-}
-
-// getExpectedRate returns the mean rate of the next second if the demand were unlimited.
-func (c *rateController) getExpectedRate() float64 {
-	return min(c.GetRate()*max(c.headroom, 1), c.bulk.getCeiling(c.own.last))
-}
-
-// getFloor returns the lowest rate. A load that the nodes have carried so far is not the cause of a new congestion.
-func (c *rateController) getFloor(headroom float64) float64 {
-	return max(headroom*c.steadyUsage, minRate)
-}
-
-func (c *rateController) getMeanUsage(feedback Feedback) float64 {
-	return c.all.getSustainedUsage() / float64(max(feedback.LeaderCount, 1))
-}
-
-// updateRate takes the total cost that was admitted so far.
-func (c *rateController) updateRate(now clock.Instant, feedback Feedback, total float64, hasQueue bool) {
-	congestion := feedback.Congestion
-	if congestion == MinorityCongestion {
-		congestion = NoCongestion
+func (c *rateController) getRate(class Class) float64 {
+	if class == OrdinaryClass {
+		return min(cmp.Or(c.limit, openRate), cmp.Or(c.ceiling, openRate))
 	}
-	c.adoptRanges(feedback.RangeShare)
-	c.updateSurge(now, feedback.Delay, hasQueue)
+	// After a pause, ordinary connections have a backlog that makes their writes bulk. They keep the rate that they had.
+	return max(c.bulk.getRate(), maxRiseFactor*(c.steadyUsage-c.usage[OrdinaryClass].getLast()))
+}
+
+func (c *rateController) updateRates(now clock.Instant, feedback Feedback, hasQueue bool) {
 	if elapsed := now.Sub(c.roundStartedAt); elapsed >= feedback.Delay {
-		c.own.finishRound(total, elapsed)
-		c.bulk.finishRound(elapsed, feedback)
-		c.all.finishRound(float64(feedback.AppendedCost), elapsed)
-		weight, hasLastingQueue := min(elapsed.Seconds()/steadyPeriod.Seconds(), 1), hasQueue && c.hadQueue
-		c.roundStartedAt, c.hadQueue = now, hasQueue
-		c.updateSteadyUsage(congestion, hasQueue || c.IsSurging(now), weight)
-		if congestion == NoCongestion {
-			target := c.chooseTarget(now, feedback, hasLastingQueue)
-			c.rate = max(target, c.rate+(target-c.rate)*weight)
-		}
+		c.roundStartedAt = now
+		c.finishRound(elapsed, feedback, hasQueue)
 	}
-	switch {
-	case congestion == NoCongestion:
-		c.lastUncongestedAt = now
-	case congestion == GeneralCongestion || !c.isInSlowStart(now) || now.Sub(c.lastUncongestedAt) > 2*feedback.Delay:
-		c.decreaseRate(now, feedback, congestion)
-	}
-}
-
-// adoptRanges adds the usage of the ranges that other leaders have given up, which the cluster has carried too.
-func (c *rateController) adoptRanges(rangeShare float64) {
-	addedUsage := max(rangeShare-c.rangeShare, 0) * max(c.all.last, c.all.previous)
-	c.rangeShare, c.steadyUsage, c.rate = rangeShare, c.steadyUsage+addedUsage, c.rate+steadyHeadroom*addedUsage
-}
-
-func (c *rateController) hasRecentEpisode(now clock.Instant) bool {
-	return c.episode.decreaseCount > 0 && now.Sub(c.episode.lastCongestedAt) <= confirmationPeriod
-}
-
-// isInSlowStart reports whether the usage is rising from a much lower one. The windows of all paths must then grow too,
-// so a short queue only stops the growth.
-func (c *rateController) isInSlowStart(now clock.Instant) bool {
-	return c.own.last > 2*c.usageBeforeSurge && !c.hasRecentEpisode(now)
-}
-
-// updateSurge ignores the queue that a short stall leaves, and lets a surge outlast its queue by up to three rounds.
-func (c *rateController) updateSurge(now clock.Instant, roundDuration time.Duration, hasQueue bool) {
-	if duration := now.Sub(c.surgeStartedAt); hasQueue && duration > roundDuration/4 {
-		c.surgeEndsAt = now.Add(min(duration, 3*roundDuration))
-	} else if !hasQueue && !c.IsSurging(now) {
-		c.surgeStartedAt, c.usageBeforeSurge = now, c.steadyUsage
-	}
-}
-
-func (c *rateController) updateSteadyUsage(congestion Congestion, hasQueue bool, weight float64) {
-	if c.generalRoundCount++; congestion != GeneralCongestion {
-		c.generalRoundCount = 0
-	}
-	if c.floorRoundCount++; !hasQueue || c.rate > minHeadroom*c.getFloor(congestedHeadroom) {
-		c.floorRoundCount = 0
-	}
-	switch {
-	case c.generalRoundCount > 3:
-		c.steadyUsage -= c.steadyUsage * weight
-	case congestion != GeneralCongestion && c.floorRoundCount > maxFloorRoundCount:
-		c.steadyUsage, c.floorRoundCount = max(c.own.last, c.steadyUsage), 0
-	case congestion == NoCongestion && !hasQueue && c.own.getSustainedUsage() > c.steadyUsage:
-		c.steadyUsage += (c.own.getSustainedUsage() - c.steadyUsage) * riseWeight
-	case congestion != GeneralCongestion && !hasQueue:
-		c.steadyUsage += (c.own.last - c.steadyUsage) * weight
-	case congestion == NoCongestion: // This usage may be the capacity, so the floor stays below it.
-		c.steadyUsage += max(c.own.last*decreaseFactor/steadyHeadroom-c.steadyUsage, 0) * riseWeight
-	}
-}
-
-// chooseTarget returns the rate for a round without congestion, and sets headroom.
-func (c *rateController) chooseTarget(now clock.Instant, feedback Feedback, hasLastingQueue bool) float64 {
-	// The steps shrink well before the CPUs are full, since the kernel and the network may be the narrower limit.
-	idleShare := 1 - feedback.Utilization
-	growth := idleShare * idleShare / 3 / feedback.Utilization
-	if !c.isInSlowStart(now) { // At a low rate, most of the utilization is the cost of batches, which does not grow.
-		growth *= idleShare
-	}
-	c.headroom = min(max(1+growth, minHeadroom), maxHeadroom)
-	usage := c.own.getSustainedUsage()
-	share := usage
-	if hasLastingQueue { // The leader of a hot range may take what the others leave.
-		share = max(share, c.all.getSustainedUsage()/float64(feedback.QueueingLeaderCount+1))
-	}
-	target := max(usage+share*(c.headroom-1), c.getFloor(steadyHeadroom))
-	if c.episode.decreaseCount == 0 {
-		return target
-	}
-	// As in CUBIC, the rate grows most slowly near the capacity, and soon leaves an estimate that was too low.
-	plateau := plateauShare * c.episode.usageSum / float64(c.episode.decreaseCount)
-	phase := float64(now.Sub(c.episode.lastCongestedAt))/float64(c.episode.plateauDelay) - 1
-	// A leader that lost more than the others halves the difference in each round, so that the rates converge.
-	fairRate := plateauShare * (usage + c.getMeanUsage(feedback)) / 2
-	if limit := max(plateau*(1+(1-decreaseFactor)*phase*phase*phase), fairRate, c.getFloor(congestedHeadroom)); limit < target {
-		target, c.headroom = limit, 0
-	}
-	return target
-}
-
-func (c *rateController) decreaseRate(now clock.Instant, feedback Feedback, congestion Congestion) {
-	episode := &c.episode
-	if isFirst := !c.hasRecentEpisode(now); isFirst || now.Sub(episode.lastCongestedAt) > feedback.Delay {
-		if *episode = (congestionEpisode{plateauDelay: plateauRoundCount * feedback.Delay}); isFirst {
-			episode.plateauDelay /= 2
-		}
-	}
-	episode.lastCongestedAt, c.headroom = now, 0
-	if now.Sub(episode.lastDecreaseAt) < feedback.Delay {
+	c.updateMargin(now, feedback)
+	if feedback.Congestion < MildCongestion {
+		c.undoSpuriousDecrease()
 		return
 	}
-	floor := c.getFloor(congestedHeadroom)
-	if congestion == MildCongestion && feedback.LeaderCount > 1 && feedback.QueueingLeaderCount == 0 {
-		floor = max(floor, c.getMeanUsage(feedback)) // No leader alone sheds what the others carry.
+	if !c.canBulkYield() && now.Sub(c.episode.lastDecreaseAt) >= feedback.Delay {
+		if c.undo = nil; now.Sub(c.lastCongestedAt) > transientRoundCount*feedback.Delay {
+			c.undo = &limitState{c.limit, c.episode}
+		}
+		c.decreaseLimit(now, feedback)
 	}
-	usage := max(min(max(c.own.last, c.own.previous), c.rate), floor)
+	c.lastCongestedAt, c.episode.hadTransitQueue = now, c.episode.hadTransitQueue || feedback.HasTransitQueue
+}
+
+// undoSpuriousDecrease applies if an isolated congestion has ended before the decrease could have an effect. A stall caused it,
+// unless it was a transit delay near a known capacity.
+func (c *rateController) undoSpuriousDecrease() {
+	if c.undo != nil && (c.undo.limit == 0 || !c.episode.hadTransitQueue) {
+		c.limit, c.episode = c.undo.limit, c.undo.episode
+	}
+	c.undo = nil
+}
+
+// canBulkYield reports whether fewer bulk writes can relieve the nodes as much as a decrease of the limit.
+func (c *rateController) canBulkYield() bool {
+	return c.bulk.getRate() > minBulkRate && c.usage[BulkClass].getPeak() > c.usage[OrdinaryClass].getPeak()/2
+}
+
+func (c *rateController) finishRound(duration time.Duration, feedback Feedback, hasQueue bool) {
+	for class := range ClassCount {
+		c.usage[class].finishRound(c.admittedCosts[class], duration)
+	}
+	c.clusterUsage.finishRound(feedback.AppendedCost, duration)
+	c.bulk.finishRound(c.roundStartedAt, feedback, &c.usage)
+	c.updateCeiling(feedback, hasQueue)
+	if feedback.Congestion >= MildCongestion {
+		return
+	}
+	ordinary := &c.usage[OrdinaryClass]
+	if sustained := ordinary.getSustained(len(ordinary.rates)); !hasQueue && sustained > c.steadyUsage {
+		c.steadyUsage += (sustained - c.steadyUsage) / 2
+	} else if !hasQueue && !feedback.HasBulkBacklog {
+		c.steadyUsage += (min(ordinary.getLast(), steadyHeadroom*c.steadyUsage) - c.steadyUsage) * getDecayWeight(feedback)
+	}
+	if c.limit != 0 {
+		c.increaseLimit(feedback.Utilization, hasQueue)
+	}
+}
+
+// updateCeiling bounds the rise in one round on busy CPUs, which could not drain the queues of an overshoot in time.
+// The utilization includes costs that do not grow with the rate, so the bound widens while writes wait and nothing else queues.
+func (c *rateController) updateCeiling(feedback Feedback, hasQueue bool) {
+	usage := c.usage[OrdinaryClass].getPeak()
+	if c.ceiling != 0 { // Only a usage of two rounds shows in the utilization.
+		usage = c.usage[OrdinaryClass].getSustained(2)
+	}
+	if c.ceilingRoundCount++; !hasQueue || feedback.Congestion >= MildCongestion {
+		c.ceilingRoundCount = 1
+	}
+	growth := max(getIdleGrowth(feedback.Utilization), minGrowth*float64(c.ceilingRoundCount))
+	target := max(usage*(1+growth)+c.usage[BulkClass].getPeak(), maxRiseFactor*c.steadyUsage, minRate)
+	if c.ceiling = max(target, c.ceiling*(1-getDecayWeight(feedback))); feedback.Utilization <= busyUtilization {
+		c.ceiling = 0
+	}
+}
+
+// getIdleGrowth returns the share by which a usage may rise. It shrinks well before the CPUs are full, since the kernel and
+// the network may be the narrower limit.
+func getIdleGrowth(utilization float64) float64 {
+	return (1 - utilization) * (1 - utilization) / utilization
+}
+
+func getDecayWeight(feedback Feedback) float64 {
+	return min(feedback.Delay.Seconds()/steadyPeriod.Seconds(), 1)
+}
+
+func (c *rateController) getMinLimit() float64 { return max(steadyHeadroom*c.steadyUsage, minRate) }
+
+func (c *rateController) decreaseLimit(now clock.Instant, feedback Feedback) {
+	episode := &c.episode
+	if episode.growthRoundCount > 0 {
+		*episode = congestionEpisode{}
+	}
+	if episode.generalCount++; feedback.Congestion != GeneralCongestion {
+		episode.generalCount = 0
+	} else if episode.generalCount > transientRoundCount {
+		c.steadyUsage *= 1 - getDecayWeight(feedback)
+	}
+	// A stall lowers the usage of a round far below the capacity.
+	ordinary := &c.usage[OrdinaryClass]
+	usage := min(max(ordinary.getPeak(), resumeShare*slices.Max(ordinary.rates[:])), c.getRate(OrdinaryClass))
+	// A leader below the mean of all leaders counts half of the difference too, so that their limits converge.
+	usage = max(usage, (usage+c.clusterUsage.getLast()/float64(max(feedback.LeaderCount, 1)))/2, c.getMinLimit())
 	episode.usageSum, episode.decreaseCount, episode.lastDecreaseAt = episode.usageSum+usage, episode.decreaseCount+1, now
-	c.rate = max(usage*decreaseFactor, floor)
+	c.limit = max(decreaseFactor*min(usage, cmp.Or(c.limit, usage)), c.getMinLimit())
+}
+
+func (c *rateController) increaseLimit(utilization float64, hasQueue bool) {
+	episode := &c.episode
+	episode.growthRoundCount++
+	roundCount := float64(episode.growthRoundCount)
+	growth := growthStep * roundCount * (1 + math.Pow(roundCount/slowGrowthRoundCount, 4))
+	if !episode.hadTransitQueue && episode.growthRoundCount > 1 { // The queues of CPUs and disks are reported before they delay a read.
+		growth = max(2*growth, getIdleGrowth(utilization)/2)
+	}
+	c.limit = max(min(c.limit*(1+min(growth, 1)), openRate), resumeShare*episode.usageSum/float64(episode.decreaseCount))
+	if !hasQueue && episode.growthRoundCount > transientRoundCount && slices.Max(c.usage[OrdinaryClass].rates[:]) < decreaseFactor*c.limit {
+		c.limit = 0
+	}
+}
+
+func (c *rateController) recordCost(class Class, cost Cost) {
+	c.admittedCosts[class] += cost
+	c.rise.credit -= cost
+}
+
+// updateMargin starts the margin of the lead with a steep rise, and prolongs it through the first congestion.
+func (c *rateController) updateMargin(now clock.Instant, feedback Feedback) {
+	const roundCount = transientRoundCount + 1
+	bulkUsage := c.usage[BulkClass].getSustained(roundCount)
+	if now < c.bulk.slowGrowthEndsAt {
+		bulkUsage = c.getRate(BulkClass)
+	}
+	knownUsage := max(c.usage[OrdinaryClass].getSustained(roundCount), c.steadyUsage, c.limit, minRate) + bulkUsage
+	isFirstEpisode := feedback.Congestion >= MildCongestion && (now < c.marginEndsAt || c.limit == 0 && !c.canBulkYield())
+	if c.rise.addCredit(now, maxRiseFactor*knownUsage, 2*burstDuration) < 0 || isFirstEpisode {
+		c.rise.credit, c.marginEndsAt = 0, now.Add(feedback.Delay)
+	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,21 +11,25 @@ import (
 	"github.com/leasekv/leasekv/internal/engine/policy"
 )
 
-const maxBatchingLevel = 3
+const (
+	maxBatchingLevel = 3
+	// maxStartingBulkOriginCount origins can start a bulk load at once without exceeding the bulk rate.
+	maxStartingBulkOriginCount = 8
+)
 
 // congestionState is the backpressure on writes.
 type congestionState struct {
-	load                              policy.Load
-	lastOverloadAt, lastUncongestedAt clock.Instant
-	batchingLevel                     uint8 // Each level adds half of the normal flush interval.
-	batchingChangedAt                 clock.Instant
-	saturatedShare                    float64     // Of the last second or so.
-	appendedCost                      policy.Cost // Of all commands that have entered the Raft logs.
-	originWindow                      policy.Cost // The writes that each origin may have in progress here.
-	isCongested                       bool        // This node, as it reports to the voters.
-	isUplinkFull                      bool
-	lastUnqueuedAt, nextLogAt         clock.Instant
-	detector                          policy.CongestionDetector
+	load                                               policy.Load
+	lastOverloadAt, lastUncongestedAt, lastCongestedAt clock.Instant
+	batchingLevel                                      uint8 // Each level adds half of the normal flush interval.
+	batchingChangedAt                                  clock.Instant
+	saturatedShare                                     float64     // Of the last second or so.
+	appendedCost                                       policy.Cost // Of all commands that have entered the Raft logs.
+	originLimits                                       policy.OriginLimits
+	isCongested                                        bool // This node, as it reports to the voters.
+	isUplinkFull                                       bool
+	lastUnqueuedAt, nextLogAt                          clock.Instant
+	detector                                           policy.CongestionDetector
 	// status is GeneralCongestion while most voters or most sites have a queue, whatever its cause.
 	status policy.Congestion
 }
@@ -42,21 +47,27 @@ func (e *Engine) getUtilizationPercent() uint64 {
 
 // holderLoad is what a voter knows of a holder's load.
 type holderLoad struct {
-	utilization  float64
-	transitDelay time.Duration // Of this voter's proposals.
+	utilization       float64
+	transitDelay      time.Duration // Of this voter's proposals.
+	lastBulkBacklogAt clock.Instant
 }
 
 func (e *Engine) buildLoadReport(voter *peer) message.LoadReport {
-	return message.LoadReport{UtilizationPercent: e.getUtilizationPercent(), TransitDelay: e.getTransitDelay(voter)}
+	return message.LoadReport{
+		UtilizationPercent: e.getUtilizationPercent(), TransitDelay: e.getTransitDelay(voter), BulkBacklog: uint64(voter.window.queue.GetCost(policy.BulkClass)),
+	}
 }
 
 func (e *Engine) receiveLoadReport(s *voterStream, report message.LoadReport) {
 	s.load.utilization, s.load.transitDelay = float64(report.UtilizationPercent)/100, report.TransitDelay
+	if report.BulkBacklog > 0 {
+		s.load.lastBulkBacklogAt = e.clock.now
+	}
 }
 
-// getOverloadLeadMargin returns the addition to the lead that hides from reads the queues with which the rate finds its limit.
+// getOverloadLeadMargin returns the addition to the lead that hides from reads the queues that a steep rise of the load can cause.
 func (e *Engine) getOverloadLeadMargin() time.Duration {
-	if !e.leadership.admission.IsSurging(e.clock.now) || e.isFailoverRecent() {
+	if !e.leadership.admission.NeedsLeadMargin(e.clock.now) || e.isFailoverRecent() {
 		return 0
 	}
 	return e.grants.maxHolderRoundTrip
@@ -64,11 +75,11 @@ func (e *Engine) getOverloadLeadMargin() time.Duration {
 
 // loadSummary describes the nodes that this node's proposals load.
 type loadSummary struct {
-	nodes                                           []policy.NodeLoad
-	demands                                         []policy.Cost
-	voterCount, queueingLeaderCount, lateVoterCount int
-	backlogCount                                    int // Holders whose feed waits for its window.
-	utilizationSum, voterUtilizationSum             float64
+	nodes                                       []policy.NodeLoad
+	demands                                     []policy.Cost
+	voterCount, bulkOriginCount, lateVoterCount int
+	backlogCount                                int // Holders whose feed waits for its window.
+	utilizationSum, voterUtilizationSum         float64
 }
 
 func (e *Engine) summarizeLoad() (load loadSummary) {
@@ -79,7 +90,7 @@ func (e *Engine) summarizeLoad() (load loadSummary) {
 		}
 		node := policy.NodeLoad{
 			IsVoter: p.subscribedRangeCount > 0, IsLeader: p == e.self,
-			IsCongested: s.isCongested, Utilization: s.load.utilization, TransitDelay: s.load.transitDelay,
+			IsCongested: s.isCongested, Utilization: s.load.utilization, TransitDelay: s.load.transitDelay, ReverseDelay: e.getTransitDelay(p),
 		}
 		node.IsCatchingUp = !node.IsLeader && (!s.isGranted && !s.exclusion.IsExcluded() || node.IsVoter && (p.health >= impaired || p.isCatchingUp))
 		if configured := e.cluster.GetNode(p.id); configured != nil {
@@ -88,12 +99,12 @@ func (e *Engine) summarizeLoad() (load loadSummary) {
 		load.nodes, load.utilizationSum = append(load.nodes, node), load.utilizationSum+node.Utilization
 		if node.IsVoter {
 			load.voterCount, load.voterUtilizationSum = load.voterCount+1, load.voterUtilizationSum+node.Utilization
-			if p != e.self && p.hasQueuedWrites {
-				load.queueingLeaderCount++
-			}
 			if p != e.self && p.queueDelay > e.timing.GetRenewalInterval() {
 				load.lateVoterCount++
 			}
+		}
+		if s.load.lastBulkBacklogAt != 0 && e.clock.now.Sub(s.load.lastBulkBacklogAt) < e.timing.Period {
+			load.bulkOriginCount++
 		}
 		if s.demand > 0 {
 			load.demands = append(load.demands, s.demand)
@@ -155,7 +166,7 @@ func (e *Engine) updateCongestion() {
 	e.updateOwnCongestion(load.isUplinkFull(e.grants.followerCount))
 	e.congestionMonitor.status = policy.NoCongestion
 	if e.congestionMonitor.detector.IsMajority(load.nodes, func(node policy.NodeLoad) bool { return node.IsCongested }) {
-		e.congestionMonitor.status = policy.GeneralCongestion
+		e.congestionMonitor.status, e.congestionMonitor.lastCongestedAt = policy.GeneralCongestion, e.clock.now
 	}
 	// The elections after a failure congest the voters briefly, and must not slow themselves down.
 	if e.congestionMonitor.status != policy.GeneralCongestion {
@@ -163,14 +174,14 @@ func (e *Engine) updateCongestion() {
 	} else if e.clock.now.Sub(e.congestionMonitor.lastUncongestedAt) > e.timing.GetMaxRoundTrip() || e.isOverloadRecent() {
 		e.congestionMonitor.lastOverloadAt = e.clock.now
 	}
-	e.leadership.admission.Update(e.clock.now, policy.Feedback{
-		Congestion: e.congestionMonitor.detector.DetectCongestion(e.clock.now, e.timing, load.nodes), HasDelayedReads: e.options.HasDelayedReads,
+	e.leadership.admission.UpdateRates(e.clock.now, policy.Feedback{
+		Congestion:      e.congestionMonitor.detector.DetectCongestion(e.clock.now, e.timing, load.nodes),
+		HasTransitQueue: e.congestionMonitor.detector.HasTransitQueue(), HasDelayedReads: e.options.HasDelayedReads,
 		Utilization: load.getMeanUtilization(), AppendedCost: e.congestionMonitor.appendedCost,
-		RangeShare:  float64(e.leadership.rangeCount) / float64(max(e.self.subscribedRangeCount, e.leadership.rangeCount, 1)),
 		CommitDelay: e.leases.maxRoundTrip + 2*e.logWriter.GetLastWriteDuration(),
-		LeaderCount: load.voterCount, QueueingLeaderCount: load.queueingLeaderCount, Delay: e.grants.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),
+		LeaderCount: load.voterCount, HasBulkBacklog: load.bulkOriginCount > 0, Delay: e.grants.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),
 	})
-	e.congestionMonitor.originWindow = e.leadership.admission.GetWindow(load.demands)
+	e.congestionMonitor.originLimits = e.leadership.admission.GetOriginLimits(load.demands, cmp.Or(load.bulkOriginCount, min(len(load.nodes), maxStartingBulkOriginCount)))
 	e.updateFlushInterval()
 }
 
@@ -205,7 +216,9 @@ func (e *Engine) updateFlushInterval() {
 func (e *Engine) isOnlySaturatedVoter() bool {
 	followsPause := e.healthMonitor.lastStallAt != 0 && e.clock.now.Sub(e.healthMonitor.lastStallAt) < e.timing.Period/2
 	hasStandingQueue := e.congestionMonitor.isCongested && e.congestionMonitor.load.Last.QueueDelay > e.timing.GetSilenceTimeout()*3/2 && !followsPause
-	return hasStandingQueue && e.self.subscribedRangeCount > 0 && e.leases.subscribedVoterCount > 1 && !e.isOverloadRecent() &&
+	// One voter is the last to drain the queues of an overload.
+	followsOverload := e.congestionMonitor.lastCongestedAt != 0 && e.clock.now.Sub(e.congestionMonitor.lastCongestedAt) < e.timing.Period
+	return hasStandingQueue && e.self.subscribedRangeCount > 0 && e.leases.subscribedVoterCount > 1 && !followsOverload &&
 		!slices.ContainsFunc(e.peerList, func(p *peer) bool {
 			return p != e.self && p.subscribedRangeCount > 0 && p.isLive && (p.isCongested || e.isDelayed(p))
 		})

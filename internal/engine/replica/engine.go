@@ -351,7 +351,7 @@ func (e *Engine) flush() {
 	e.postponeOverdueEntries()
 	e.startLogWrite()
 	e.flushDueAt = e.postponement.nextDueAt
-	if len(e.dirtyVoters) > 0 || e.leadership.admission.HasWaitingWrite() {
+	if len(e.dirtyVoters) > 0 || e.leadership.admission.Queue.GetTotalCost() > 0 {
 		e.requestFlush()
 	}
 	if len(e.scheduler.batchedVoters) > 0 {

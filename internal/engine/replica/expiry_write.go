@@ -11,6 +11,7 @@ import (
 	"github.com/leasekv/leasekv/internal/core/lease"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/engine/policy"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/storage"
 )
@@ -118,20 +119,38 @@ func (e *Engine) mayHaveUnreadRenewals() bool {
 	return e.maintenance.expiry.lastPauseDuration > rangelog.SealLimit/2 && e.clock.now.Sub(e.maintenance.expiry.lastPauseAt) < 2*e.timing.GetRenewalInterval()
 }
 
-// prioritizeLateRenewals sorts the queue by arrival if it has a late renewal. It admits those renewals and their
-// predecessors at once, because the writes behind them may have a higher priority.
+// admitLateRenewals ends the wait of the renewals that can be late before its next check of them, since other writes
+// could overtake them. It returns the earliest arrival time of those that may be late, and whose records are still loading.
+func (v *voter) admitLateRenewals() (maxArrivalTime int64) {
+	e, waiting, interval := v.replica.engine, &v.leader.waiting, v.replica.engine.timing.GetRenewalInterval()
+	maxArrivalTime = math.MaxInt64
+	if waiting.renewals.GetFirst() == nil || !e.clock.expiryTime.IsBounded() {
+		waiting.uncheckedRenewals, waiting.nextCheckAt = nil, 0
+		return maxArrivalTime
+	}
+	checked := waiting.uncheckedRenewals
+	if waiting.uncheckedRenewals = nil; e.clock.now >= waiting.nextCheckAt {
+		checked, waiting.nextCheckAt = waiting.renewals, e.clock.now.Add(interval)
+	}
+	until := convertToUnixMilliseconds(e.clock.expiryTime.Latest + int64(interval))
+	for write := range checked.IterateWrites() {
+		switch p := write.proposal; {
+		case v.findProtectedExpiration(p, until) == noProtectedExpiration:
+		case v.loadRecords(p):
+			v.admitAfterPredecessors(p)
+		default:
+			waiting.uncheckedRenewals, maxArrivalTime = append(waiting.uncheckedRenewals, p.ticket), min(maxArrivalTime, p.Arrival.Time)
+		}
+	}
+	return maxArrivalTime
+}
+
+// prioritizeLateRenewals sorts the admitted proposals by arrival if one is a late renewal.
 func (v *voter) prioritizeLateRenewals() {
 	if !slices.ContainsFunc(v.proposals, v.isLateRenewal) {
 		return
 	}
 	v.sortProposalsByArrival()
-	hasLateRenewal := map[rangelog.ProcessID]bool{}
-	for _, p := range slices.Backward(v.proposals) {
-		if hasLateRenewal[p.Origin] || v.hasLoadedRecords(p) && v.isLateRenewal(p) {
-			hasLateRenewal[p.Origin] = true
-			v.replica.engine.leadership.admission.AdmitTicket(&p.ticket)
-		}
-	}
 }
 
 // sortProposalsByArrival keeps the order that blockedProposals enforces: it first raises each arrival time to those of the
@@ -155,17 +174,21 @@ func (v *voter) limitExpiryTime(until int64) int64 {
 	if wasPaused || e.clock.now.Sub(v.leader.electedAt) < e.grants.maxHolderRoundTrip+e.timing.GetRenewalInterval() {
 		return 0
 	}
+	protectExpiration := func(p *proposal) { until = min(until, v.findProtectedExpiration(p, until)-1) }
 	for _, p := range v.proposals {
-		until = min(until, v.findProtectedExpiration(p, until)-1)
+		protectExpiration(p)
+	}
+	for write := range v.leader.waiting.all.IterateWrites() {
+		protectExpiration(write.proposal)
 	}
 	if r.windowCount == 0 {
 		return until
 	}
 	// The writes in this node's window count as proposals whose records are not loaded.
-	for priority, queue := range r.windowPeer.window.queues {
-		for _, op := range queue {
+	for _, arrivals := range r.windowPeer.window.queue.GetArrivals(policy.OrdinaryClass) {
+		for op := range arrivals.IterateWrites() {
 			first := getFirstProtectedTime(op.arrival)
-			if first > until || command.Priority(priority).IsBulk() {
+			if first > until {
 				break
 			}
 			if op.replica == r && op.request.IsConditionalWrite() {

@@ -18,6 +18,7 @@ import (
 type leader struct {
 	electedAt clock.Instant
 	requests  rangelog.Deduplicator
+	waiting   waitingWrites
 	// changeIndex is the last entry that may change the membership. The next change waits for its release.
 	changeIndex          uint64
 	needsMembershipCheck bool
@@ -56,7 +57,7 @@ type proposedBatch struct {
 // leaderState is the node-level state of the leader role.
 type leaderState struct {
 	rangeCount     int
-	admission      policy.Admission[pacedWrite]
+	admission      policy.Admission[waitingWrite]
 	proposalBytes  int64 // Of queued proposals, and of proposed entries that are not released.
 	lastTransferAt clock.Instant
 }
@@ -73,7 +74,11 @@ func (v *voter) startLeading() {
 	e.leadership.rangeCount++
 	v.replica.isLeader.Store(true)
 	v.mergeDeadlines()
-	v.dropProposals(func(p *proposal) bool { return !v.admitProposal(p) })
+	received := v.proposals
+	v.proposals = nil
+	for _, p := range received {
+		v.orderProposal(p)
+	}
 	v.rewindFollowers()
 }
 
@@ -99,6 +104,7 @@ func (v *voter) stopLeading() {
 	if v.leader != nil {
 		v.releaseProposedBytes(^uint64(0))
 		v.discardAdmittedBatches()
+		v.withdrawWaitingProposals()
 		v.leader = nil
 		v.replica.engine.leadership.rangeCount--
 		v.replica.isLeader.Store(false)
@@ -212,6 +218,10 @@ func (v *voter) runLeaderTick() (isActive bool) {
 		})
 	}
 	isActive = l.hasLateVoter || l.checkedIndex < v.log.GetLastIndex() || len(l.unreleased) > 0 || v.raft.HasDeferredAcks()
+	if v.expireWaitingProposals() {
+		v.admitLateRenewals()
+		isActive = true
+	}
 	if target := l.transferTarget; target != nil && (!r.isCoveredBy(target) || !target.health.canWinElection()) {
 		l.pausedUntil, l.transferTarget, l.isBestPossible = 0, nil, false
 	}

@@ -29,8 +29,10 @@ type proposal struct {
 	acceptDeadline clock.Instant
 
 	receivedAt clock.Instant
-	copiedTo   *peer // The last candidate that got a copy.
-	ticket     policy.Ticket[pacedWrite]
+	copiedTo   *peer                        // The last candidate that got a copy.
+	ticket     *policy.Ticket[waitingWrite] // Nil unless it has waited for admission.
+	offset     policy.DeliveryOffset        // In the commit window.
+	isUrgent   bool                         // Within the rate that this leader reserves.
 	request    *command.Request
 	// records are the request's keys as of loadedIndex, and nil until they are loaded.
 	records     []storage.Record
@@ -59,29 +61,46 @@ func (r *replica) sendProposal(target *peer, p *proposal) {
 func (r *replica) receiveProposal(p *proposal) {
 	e := r.engine
 	v := r.voter
-	if !r.isVoting() || e.leadership.proposalBytes > e.options.MemoryBytes/4 || v.leader != nil && !v.admitProposal(p) {
+	if !r.isVoting() || e.leadership.proposalBytes > e.options.MemoryBytes/4 {
 		return
 	}
 	if current := r.getCurrentArrival(); p.Arrival.Time == 0 || p.Arrival.Time > current.Time {
 		p.Arrival = current
 	}
-	v.proposals, e.leadership.proposalBytes = append(v.proposals, p), e.leadership.proposalBytes+p.getMemorySize()
-	v.markDirty()
+	e.leadership.proposalBytes += p.getMemorySize()
+	if v.leader != nil {
+		v.orderProposal(p)
+	} else {
+		v.proposals = append(v.proposals, p)
+		v.markDirty()
+	}
 	r.scheduleTick()
 }
 
-// admitProposal reports whether the leader queues the proposal for its log.
-func (v *voter) admitProposal(p *proposal) bool {
+// orderProposal queues the proposal for the leader's log, or drops it.
+func (v *voter) orderProposal(p *proposal) {
 	r := v.replica
 	decision := v.leader.requests.OrderRequest(p.RequestID, p.Previous, p.AfterIndex, func() bool {
-		return !r.engine.hasDeadlinePassed(p.acceptDeadline) && v.assignTicket(p)
+		return !r.engine.hasDeadlinePassed(p.acceptDeadline) && v.reserveCapacity(p)
 	})
 	if decision == rangelog.AcceptedRequest {
 		v.loadRecords(p)
-	} else if decision == rangelog.RefusedRequest && !p.IsResent {
+		v.queueProposal(p)
+		return
+	}
+	if decision == rangelog.RefusedRequest && !p.IsResent {
 		r.sendRefusal(p)
 	}
-	return decision == rangelog.AcceptedRequest
+	r.engine.releaseProposal(p)
+}
+
+// releaseProposal frees the resources of a proposal that leaves this voter.
+func (e *Engine) releaseProposal(p *proposal) {
+	if !p.isDropped {
+		p.isDropped = true
+		e.leadership.proposalBytes -= p.getMemorySize()
+		e.leadership.admission.Queue.RemoveTicket(p.ticket)
+	}
 }
 
 func (r *replica) sendRefusal(p *proposal) {
@@ -94,9 +113,7 @@ func (v *voter) dropProposals(isDropped func(*proposal) bool) {
 		if !isDropped(p) {
 			return false
 		}
-		p.isDropped = true
-		v.replica.engine.leadership.proposalBytes -= p.getMemorySize()
-		v.replica.engine.leadership.admission.CancelTicket(&p.ticket)
+		v.replica.engine.releaseProposal(p)
 		return true
 	})
 }
@@ -175,18 +192,14 @@ func (v *voter) processProposals() {
 		blocked.addProposal(p, e.hasDeadlinePassed(p.acceptDeadline))
 		isBehindLateRenewal = isBehindLateRenewal || v.isLateRenewal(p)
 	}
+	maxArrivalTime := v.admitLateRenewals()
 	v.prioritizeLateRenewals()
 	v.dropProposals(func(p *proposal) bool {
-		if !p.IsResent && e.clock.now.Sub(p.receivedAt) > policy.MaxQueueDelay && p.ticket.IsWaiting() {
-			// The rate has fallen since it was admitted. A refusal now is better than a timeout later.
-			v.replica.sendRefusal(p)
-			return true
-		}
 		if stepWork >= maxStepWork {
 			v.requestStep()
 			return false
 		}
-		if isBehindLateRenewal || blocked.hasPredecessor(p) || p.ticket.IsWaiting() || !v.loadRecords(p) {
+		if isBehindLateRenewal || blocked.hasPredecessor(p) || p.Arrival.Time > maxArrivalTime || !v.loadRecords(p) {
 			blockProposal(p)
 			return false
 		}
@@ -201,8 +214,8 @@ func (v *voter) processProposals() {
 			return false
 		}
 		batch = append(batch, next)
-		offsets.Request = max(offsets.Request, p.ticket.Offset)
-		e.leadership.admission.AdmitExpansion(e.clock.now, p.getExpansion(next), &offsets)
+		offsets.AddRequest(getFlow(p.request).Class, p.offset)
+		e.leadership.admission.AdmitExpansion(e.clock.now, getFlow(p.request).Class, p.getExpansion(next), &offsets)
 		return true
 	})
 	if len(batch) > 0 {

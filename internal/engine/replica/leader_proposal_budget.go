@@ -20,15 +20,15 @@ const (
 
 var replyLeaderOverloaded = command.EncodeTryAgain("the leader of the key's range is overloaded")
 
-func (e *Engine) isWriteMemoryFull(priority command.Priority) bool {
-	return max(e.leadership.proposalBytes, e.stateWriter.unstoredBytes) > e.getWriteMemoryLimit(priority)
+func (e *Engine) isWriteMemoryFull(p *proposal) bool {
+	return max(e.leadership.proposalBytes, e.stateWriter.unstoredBytes) > e.getWriteMemoryLimit(p.request.Priority, p.isUrgent)
 }
 
 // retainRecords gives a queued proposal its loaded records, or marks it as refused if they have no room.
 func (e *Engine) retainRecords(p *proposal, records []storage.Record) {
 	e.leadership.proposalBytes -= p.recordBytes
 	p.records, p.recordBytes = records, int64(command.GetValueSize(records))
-	if p.recordBytes > int64(len(p.Payload))+rangelog.EntryOverhead && e.isWriteMemoryFull(p.request.Priority) {
+	if p.recordBytes > int64(len(p.Payload))+rangelog.EntryOverhead && e.isWriteMemoryFull(p) {
 		p.records, p.recordBytes, p.isRefused = nil, 0, true
 	}
 	e.leadership.proposalBytes += p.recordBytes

@@ -30,6 +30,8 @@ type VisibilityPolicy struct {
 	Mode VisibilityMode
 	// IsUnscheduledKey, if not nil, exempts the writes to a key.
 	IsUnscheduledKey func(key []byte) bool
+	// IsUrgentKey, if not nil, makes the writes to a key urgent.
+	IsUrgentKey func(key []byte) bool
 	// LeadCoversExpiry schedules far enough ahead that reads do not wait even when a holder fails. It is off by
 	// default because it about doubles the latency of every write; see journal/scheduled-visibility.md.
 	LeadCoversExpiry bool

@@ -109,7 +109,7 @@ func (e *Engine) buildHolderReport(p *peer) message.HolderReport {
 	s := p.holderStream
 	report := message.HolderReport{
 		RankIncrease: s.ranks.encodeRank(e.cluster), RoundTrip: p.roundTrip.GetEstimate(), Lead: p.lead.GetEstimate(),
-		IsLagging: e.healthMonitor.isLagging, HasLease: e.holder.HasLease(e.clock.now), IsCongested: e.congestionMonitor.isCongested, Demand: uint64(max(p.window.used+p.window.queued, 0)),
+		IsLagging: e.healthMonitor.isLagging, HasLease: e.holder.HasLease(e.clock.now), IsCongested: e.congestionMonitor.isCongested, Demand: uint64(p.window.getDemand()),
 		SnapshotBytes: e.confirmSnapshotBytes(s), FeedOffset: s.feedOffset, ClockSentAt: e.options.Clock.Read().Elapsed,
 	}
 	if e.healthMonitor.drainStartedAt == 0 && p.subscribedRangeCount > 0 {
@@ -180,7 +180,8 @@ func (e *Engine) receiveVoterReport(p *peer, report message.VoterReport) {
 	if p.followerCount != int(report.FollowerCount) {
 		e.unsweptCount = len(e.replicaList)
 	}
-	p.followerCount, p.window.limit, p.batchingLevel = int(report.FollowerCount), policy.Cost(report.Window), min(report.BatchingLevel, maxBatchingLevel)
+	p.followerCount, p.batchingLevel = int(report.FollowerCount), min(report.BatchingLevel, maxBatchingLevel)
+	p.window.usage.Limits = policy.OriginLimits{Window: policy.Cost(report.Window), BulkRate: float64(report.BulkRate)}
 	isCatchingUp := report.IsCatchingUp || !p.isLive || e.clock.now.Sub(p.stableSince) < e.timing.Period
 	if p.isCatchingUp != isCatchingUp {
 		p.isCatchingUp, e.unsweptCount = isCatchingUp, len(e.replicaList)

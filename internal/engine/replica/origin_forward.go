@@ -87,7 +87,7 @@ func (op *operation) forward(target *peer) {
 	op.streamToken, op.targetProcess, op.isInterrupted = target.holderStream.state.GetToken(), target.reference.process, false
 	*outbox = message.Forward{
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, Hop: next,
-		Timeout: op.deadline.Sub(e.clock.now) - hopMargin, OldestPredecessor: op.getOldestPredecessor(), Payload: op.encodePayload(), Priority: uint64(op.getForwardPriority()),
+		Timeout: op.deadline.Sub(e.clock.now) - hopMargin, OldestPredecessor: op.getOldestPredecessor(), Payload: op.encodePayload(), Priority: op.encodeForwardPriority(),
 		Deadline: e.encodeDeadline(target, op.issueDeadline(op.getForwardLifetime(target))), ReadTime: op.getForwardedReadTime(),
 	}.AppendTo(*outbox, r.id)
 }
@@ -162,8 +162,8 @@ func (e *Engine) decodeRequest(d *message.Decoder, payload []byte, priority uint
 	request, err := command.DecodeWithUser(payload)
 	if err != nil || e.locateRequest(request) != d.Range {
 		d.RejectRecord()
-	} else if priority < uint64(command.PriorityCount) {
-		request.Priority = command.Priority(priority)
+	} else {
+		decodePriority(priority, request)
 	}
 	return request
 }

@@ -23,6 +23,13 @@ func (op *operation) endRemoteQueueing() {
 	}
 }
 
+// reportImmediateAdmission tells the sender of a forward that the write does not wait here.
+func (op *operation) reportImmediateAdmission() {
+	if op.sender != nil {
+		op.request.ReportQueued(-1)
+	}
+}
+
 // forwardObserver is the command.QueueObserver of a forwarded bulk write.
 type forwardObserver struct {
 	replica *replica

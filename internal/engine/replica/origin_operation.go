@@ -57,8 +57,10 @@ type operation struct {
 	isExtended  bool // By the request's ExtraTimeout.
 	firstSentAt clock.Instant
 	firstTarget *peer
-	offset      policy.DeliveryOffset // In proposalWindow.
-	window      *writeWindow          // In which the write is counted.
+	offset      policy.DeliveryOffset      // In proposalWindow.
+	window      *writeWindow               // In which the write is counted.
+	ticket      *policy.Ticket[*operation] // Nil unless it has waited for that window.
+	isUrgent    bool                       // Cleared if it exceeds the reserved rate.
 
 	// acceptDeadline bounds the deadlines of the write's copies, and is zero if they have none. copiesExpireAt is the
 	// running time of the latest.
@@ -132,6 +134,9 @@ func (e *Engine) newOperation(request *command.Request, source message.Hop, time
 		arrivedAt: e.clock.now, done: done, needsEntry: !request.IsReadOnly,
 	}
 	op.arrival = op.replica.getCurrentArrival()
+	if op.isUrgent = request.IsUrgent; source == message.FromClient { // The sender of a forward has decided.
+		op.isUrgent = e.isUrgentWrite(request)
+	}
 	op.setDeadline(e.clock.now.Add(timeout))
 	return op
 }
@@ -143,7 +148,7 @@ func (op *operation) setDeadline(deadline clock.Instant) {
 func (e *Engine) admitOperation(op *operation) {
 	request := op.request
 	// Reads have a higher limit, so that a flood of writes does not get them refused.
-	limit := e.getWriteMemoryLimit(request.Priority)
+	limit := e.getWriteMemoryLimit(request.Priority, op.isUrgent)
 	if request.IsReadOnly {
 		limit = e.options.MemoryBytes / 8
 	}

@@ -54,15 +54,15 @@ func getLowerPriority(first, second command.Priority) command.Priority {
 	return order[max(slices.Index(order, first), slices.Index(order, second))]
 }
 
-// getForwardPriority keeps a write behind the uncertain ones of its keys in the queues of the target.
-func (op *operation) getForwardPriority() command.Priority {
+// encodeForwardPriority keeps a write behind the uncertain ones of its keys in the queues of the target.
+func (op *operation) encodeForwardPriority() uint64 {
 	priority := op.request.Priority
 	for _, key := range op.request.Keys {
 		if earlier, isFound := op.replica.engine.findUncertainWrite(key); isFound && op.needsEntry {
-			priority = getLowerPriority(priority, earlier.priority)
+			priority, op.isUrgent = getLowerPriority(priority, earlier.priority), false
 		}
 	}
-	return priority
+	return op.encodePriority(priority)
 }
 
 // getPinnedPath returns the node to which an uncertain write was forwarded, while it works and other paths are closed

@@ -3,56 +3,54 @@ package replica
 import (
 	"time"
 
-	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/engine/policy"
 	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
-const (
-	// maxWindowDelay is how long a write waits for room in a window. It leaves time for the leader's queue and a failover.
-	maxWindowDelay = 1500 * time.Millisecond
-	// sheddingWindowDelay replaces it in a queue that has just refused a write. A long wait absorbs only bursts: in a
-	// lasting overload it admits no more writes, and leaves a backlog that takes many seconds to drain.
-	sheddingWindowDelay = 250 * time.Millisecond
-)
+// maxWindowDelay is how long a write waits for room in a window. It leaves time for the leader's queue and a failover.
+const maxWindowDelay = 1500 * time.Millisecond
 
-// writeWindow bounds this node's writes in progress at one leader, by the share of its rate that the leader has
+// writeWindow bounds this node's writes in progress at one leader, by the limits that the leader has
 // assigned. The excess waits, or is refused, here: a refusal by the leader would first send the value over the
-// WAN, and forty origins that retry would overload the leader with nothing else.
+// WAN, and a write that has its sequence delays all later ones of this node to its range.
 type writeWindow struct {
-	limit, used, queued policy.Cost
-	// usedByPriority sums to used.
-	usedByPriority [command.PriorityCount]policy.Cost
-	queues         [command.PriorityCount][]*operation
-	proposalDelay  proposalDelay
-	shedsUntil     [command.PriorityCount]clock.Instant
+	usage         policy.OriginWindow
+	queue         policy.FairQueue[*operation]
+	urgent        policy.UrgentReserve
+	streams       map[streamID]*writeStream // Those with a waiting write.
+	proposalDelay proposalDelay
 }
 
-// lowPriorityShare of a window, and of a leader's queue, is open to writes of LowPriority.
-const lowPriorityShare = 0.75
+// streamID identifies writes whose order a client may rely on. All forwards of one sender count as one connection.
+type streamID struct {
+	connection command.QueueObserver
+	sender     *peer
+	slot       topology.Slot
+}
 
-// hasCapacity lets a write exceed the limit by the writes of lower priorities. Those then wait until it is met again.
-func (w *writeWindow) hasCapacity(op *operation) bool {
-	limit, used := max(w.limit, policy.MinWindow), w.usedByPriority[command.UnpipelinedPriority]
-	switch op.request.Priority {
-	case command.UnpipelinedPriority:
-		return used < limit+policy.MinWindow
-	case command.PipelinedPriority:
-		return used+w.usedByPriority[command.PipelinedPriority] < limit
-	case command.BulkPriority:
-		return w.used-w.usedByPriority[command.LowPriority] < limit
-	default:
-		return w.used < lowPriorityShare*limit
+// writeStream has the waiting writes of one streamID.
+type writeStream struct {
+	tickets policy.TicketList[*operation]
+	cost    policy.Cost
+}
+
+func (op *operation) getStreamID() streamID {
+	if op.sender != nil {
+		return streamID{sender: op.sender, slot: op.request.Slot}
 	}
-}
-
-func (w *writeWindow) addUsage(priority command.Priority, cost policy.Cost) {
-	w.used += cost
-	w.usedByPriority[priority] += cost
+	return streamID{connection: op.request.QueueObserver, slot: op.request.Slot}
 }
 
 func (op *operation) getCost() policy.Cost { return policy.GetCost(op.request.GetSize()) }
+
+func (w *writeWindow) getDemand() policy.Cost { return w.usage.GetUsage() + w.queue.GetTotalCost() }
+
+func (w *writeWindow) hasCapacity(op *operation) bool {
+	e, class := op.replica.engine, getFlow(op.request).Class
+	return w.usage.HasCapacity(e.clock.now, class) && (w.usage.IsNearlyIdle(class) || e.hasUplinkCapacity(op.request.Priority))
+}
 
 // enterWindow routes a write when its leader's window has room. The writes to a range share a window while any
 // of them waits, which keeps their order.
@@ -66,55 +64,99 @@ func (op *operation) enterWindow() {
 		return
 	}
 	w := &r.windowPeer.window
-	queue := &w.queues[op.request.Priority]
-	r.windowCount, *queue, w.queued = r.windowCount+1, append(*queue, op), w.queued+op.getCost()
+	if op.isUrgent = op.isUrgent && w.reserveUrgentWrite(op); op.isUrgent || !w.queue.HasWritesAhead(getFlow(op.request).Class) && w.hasCapacity(op) {
+		op.reportImmediateAdmission()
+		w.startWrite(op)
+	} else if e := r.engine; e.origin.operationBytes-op.getMemorySize() > e.getWriteMemoryLimit(op.request.Priority, false) {
+		op.finish(replyLeaderOverloaded, message.Refused) // It had the memory of urgent writes, but not their rate.
+	} else {
+		w.queueWrite(op)
+	}
+}
+
+// reserveUrgentWrite reports whether the reserved rate covers op and the waiting writes that it must follow, and then starts those.
+func (w *writeWindow) reserveUrgentWrite(op *operation) bool {
+	predecessors := w.streams[op.getStreamID()]
+	if predecessors == nil || op.request.Priority == command.UnpipelinedPriority {
+		predecessors = new(writeStream)
+	}
+	if !w.urgent.ReserveCost(op.replica.engine.clock.now, predecessors.cost+op.getCost()) {
+		return false
+	}
+	for first := predecessors.tickets.GetFirst(); first != nil; first = predecessors.tickets.GetFirst() {
+		first.Write.isUrgent = true
+		w.startQueuedWrite(first.Write)
+	}
+	return true
+}
+
+func (w *writeWindow) queueWrite(op *operation) {
+	op.ticket = w.queue.AddWrite(op.replica.engine.clock.now, op, getFlow(op.request), op.request.GetSize())
+	stream := w.streams[op.getStreamID()]
+	if stream == nil {
+		if w.streams == nil {
+			w.streams = map[streamID]*writeStream{}
+		}
+		stream = new(writeStream)
+		w.streams[op.getStreamID()] = stream
+	}
+	stream.tickets, stream.cost = append(stream.tickets, op.ticket), stream.cost+op.getCost()
+	op.replica.windowCount++
 	op.request.ReportQueued(1)
-	r.engine.advanceWindow(w)
+}
+
+func (w *writeWindow) dequeueWrite(op *operation) {
+	w.queue.RemoveTicket(op.ticket)
+	stream := w.streams[op.getStreamID()]
+	if stream.cost -= op.getCost(); stream.tickets.GetFirst() == nil {
+		delete(w.streams, op.getStreamID())
+	}
+	op.replica.windowCount--
+	op.request.ReportQueued(-1)
+}
+
+func (w *writeWindow) startQueuedWrite(op *operation) {
+	w.queue.ServeTicket(op.ticket)
+	w.dequeueWrite(op)
+	w.startWrite(op)
+}
+
+func (w *writeWindow) refuseQueuedWrite(op *operation) {
+	w.dequeueWrite(op)
+	op.finish(replyLeaderOverloaded, message.Refused)
+}
+
+func (w *writeWindow) startWrite(op *operation) {
+	if !op.isUrgent && op.replica.engine.clock.now.Add(w.getExpectedDelay(op)) > op.deadline {
+		op.finish(replyLeaderOverloaded, message.Refused)
+		return
+	}
+	op.window = w
+	w.usage.StartWrite(getFlow(op.request).Class, op.getCost())
+	op.route()
 }
 
 func (op *operation) leaveWindow() {
 	if w, e := op.window, op.replica.engine; w != nil {
-		w.addUsage(op.request.Priority, -op.getCost())
-		op.window, e.origin.hasFreedWindowCapacity = nil, e.origin.hasFreedWindowCapacity || w.queued > 0
-	}
-}
-
-func (e *Engine) advanceWindow(w *writeWindow) {
-	for _, priority := range command.PriorityOrder {
-		e.advanceQueue(w, priority)
-	}
-}
-
-func (e *Engine) advanceQueue(w *writeWindow, priority command.Priority) {
-	queue, maxDelay := &w.queues[priority], maxWindowDelay
-	if e.clock.now < w.shedsUntil[priority] {
-		maxDelay = sheddingWindowDelay
-	}
-	for len(*queue) > 0 {
-		op := (*queue)[0]
-		isOverdue := e.clock.now.Sub(op.arrivedAt) > maxDelay || e.clock.now.Add(w.getExpectedDelay(op)) > op.deadline
-		if !isOverdue && (!w.hasCapacity(op) || w.used > 0 && !e.hasUplinkCapacity(priority)) {
-			return
-		}
-		(*queue)[0], *queue, w.queued = nil, (*queue)[1:], w.queued-op.getCost()
-		op.replica.windowCount--
-		op.request.ReportQueued(-1)
-		if isOverdue {
-			if !priority.IsBulk() && e.clock.now.Sub(op.arrivedAt) > maxDelay { // The server submits a bulk load's refused writes again.
-				w.shedsUntil[priority] = e.clock.now.Add(sheddingWindowDelay)
-			}
-			op.finish(replyLeaderOverloaded, message.Refused)
-		} else {
-			op.window = w
-			w.addUsage(op.request.Priority, op.getCost())
-			op.route()
-		}
+		w.usage.FinishWrite(getFlow(op.request).Class, op.getCost())
+		op.window, e.origin.hasFreedWindowCapacity = nil, e.origin.hasFreedWindowCapacity || w.queue.GetTotalCost() > 0
 	}
 }
 
 func (e *Engine) advanceWindows() {
 	e.origin.hasFreedWindowCapacity = false
+	var waiting []*writeWindow
 	for _, p := range e.peerList {
-		e.advanceWindow(&p.window)
+		if w := &p.window; w.queue.GetTotalCost() > 0 {
+			w.queue.VisitOverdueWrites(e.clock.now, maxWindowDelay, w.refuseQueuedWrite)
+			waiting = append(waiting, w)
+		}
+	}
+	// The windows take turns, because they share the uplink.
+	for ; len(waiting) > 0; waiting = waiting[1:] {
+		if w, next := waiting[0], waiting[0].queue.FindNext(); next != nil && w.hasCapacity(next.Write) {
+			w.startQueuedWrite(next.Write)
+			waiting = append(waiting, w)
+		}
 	}
 }

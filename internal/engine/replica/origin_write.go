@@ -58,7 +58,7 @@ func (r *replica) sendWrite(index int) {
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, OriginNode: e.self.id,
 		AfterIndex: r.state.Log.GetLastIndex(), IsResent: op.isResent, Payload: op.encodePayload(), Arrival: op.arrival,
 	}}
-	p.Priority = uint64(op.request.Priority)
+	p.Priority = op.encodePriority(op.request.Priority)
 	if index > 0 {
 		p.Previous = r.writes[index-1].sequence
 	}

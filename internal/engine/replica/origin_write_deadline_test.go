@@ -75,9 +75,9 @@ func TestWriteWithoutDeadlineCapsPrioritiesUntilAfterItsLatestReply(t *testing.T
 	abandoned.path = e.getPeer(1)
 	abandoned.recordUncertainWrite()
 	c.runFor(2*clientTimeout - time.Second)
-	require.Equal(t, command.BulkPriority, newWrite(command.UnpipelinedPriority).getForwardPriority())
+	require.EqualValues(t, command.BulkPriority, newWrite(command.UnpipelinedPriority).encodeForwardPriority())
 	c.runFor(2 * time.Second)
-	require.Equal(t, command.UnpipelinedPriority, newWrite(command.UnpipelinedPriority).getForwardPriority())
+	require.EqualValues(t, command.UnpipelinedPriority, newWrite(command.UnpipelinedPriority).encodeForwardPriority())
 }
 
 func TestWriteAtAnEmptiedNodeHasADeadline(t *testing.T) {

@@ -28,9 +28,11 @@ func (v *voter) discardAdmittedBatches() {
 	for _, batch := range v.leader.uncommitted {
 		v.replica.engine.leadership.admission.DiscardWrites(batch.offsets)
 	}
+	var offsets policy.CommitOffsets
 	for _, p := range v.proposals {
-		v.replica.engine.leadership.admission.DiscardWrites(policy.CommitOffsets{Request: p.ticket.Offset})
+		offsets.AddRequest(getFlow(p.request).Class, p.offset)
 	}
+	v.replica.engine.leadership.admission.DiscardWrites(offsets)
 }
 
 // uplinkDelayUnit is the unit of the limits in hasUplinkCapacity.
@@ -57,7 +59,7 @@ func (d proposalDelay) getEstimate(now clock.Instant) time.Duration {
 // getExpectedDelay returns the time that a write must have left. With less, it would probably end as UNCERTAIN.
 // A small write adds nothing to the queues, so it is tried anyway.
 func (w *writeWindow) getExpectedDelay(op *operation) time.Duration {
-	if w.used == 0 || op.request.GetSize() < 1<<10 {
+	if w.usage.GetUsage() == 0 || op.request.GetSize() < 1<<10 {
 		return 0
 	}
 	return w.proposalDelay.getEstimate(op.replica.engine.clock.now) * 3 / 2

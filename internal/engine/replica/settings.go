@@ -47,18 +47,23 @@ func (e *Engine) getLongestCandidacy() time.Duration {
 
 // NewVisibilityPolicy returns the policy that a [visibility] table describes.
 func NewVisibilityPolicy(table config.Visibility) VisibilityPolicy {
-	result := VisibilityPolicy{
+	return VisibilityPolicy{
+		IsUnscheduledKey: newKeyMatcher(table.UnscheduledKeys), IsUrgentKey: newKeyMatcher(table.UrgentKeys),
 		LeadCoversExpiry: table.LeadCoversExpiry,
 		Mode: map[config.VisibilityMode]VisibilityMode{
 			config.VisibilityAll: ScheduleAll, config.VisibilityRecent: ScheduleRecent, config.VisibilityNone: ScheduleNone,
 		}[table.Mode],
 	}
-	if len(table.UnscheduledKeys) > 0 {
-		result.IsUnscheduledKey = func(key []byte) bool {
-			return slices.ContainsFunc(table.UnscheduledKeys, func(pattern string) bool { return glob.Match([]byte(pattern), key) })
-		}
+}
+
+// newKeyMatcher returns nil if there are no glob patterns.
+func newKeyMatcher(patterns []string) func(key []byte) bool {
+	if len(patterns) == 0 {
+		return nil
 	}
-	return result
+	return func(key []byte) bool {
+		return slices.ContainsFunc(patterns, func(pattern string) bool { return glob.Match([]byte(pattern), key) })
+	}
 }
 
 func (e *Engine) offerSettings(s *voterStream) {

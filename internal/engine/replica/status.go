@@ -57,7 +57,7 @@ func (e *Engine) buildStatus(replicas []*replica) status.Protocol {
 	result.IsPausing = e.slowNode.isSlowVoter || e.isStarved()
 	result.IsCongested, result.QueueingLevel, result.Utilization = e.congestionMonitor.isCongested, e.congestionMonitor.load.Level, e.congestionMonitor.load.Last.Utilization
 	if e.leadership.rangeCount > 0 {
-		result.WriteRateLimit = e.leadership.admission.GetRate()
+		result.WriteRateLimit = e.leadership.admission.GetRateLimit()
 	}
 	blocking := map[topology.NodeID]time.Duration{}
 	for _, r := range replicas {

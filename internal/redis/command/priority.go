@@ -1,7 +1,8 @@
 package command
 
-// Priority decides which writes wait, or are refused, when the cluster cannot take all. A write may overtake those
-// of lower priorities, so the priority of a connection must not rise while it has a write to the same slot in progress.
+// Priority decides which writes wait, or are refused, when the cluster cannot take all. The two highest share the ordinary
+// class, and the others the bulk class. A write may overtake those of lower priorities,
+// so the priority of a connection must not rise while it has a write to the same slot in progress.
 // The values are part of the wire format.
 type Priority uint8
 

@@ -49,6 +49,8 @@ type Request struct {
 	User string
 	// Priority is not a part of the wire form.
 	Priority Priority
+	// IsUrgent lets a write pass those of other connections and slots, within a reserved rate. It is not a part of the wire form.
+	IsUrgent bool
 	// ExtraTimeout prolongs the time for which this node resends a write that it originates. It is not a part of the wire form.
 	ExtraTimeout time.Duration
 	// Deadline, unless it is zero, is the node's elapsed time from which no leader accepts the write. It is not a part of the wire form.

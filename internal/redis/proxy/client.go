@@ -83,6 +83,7 @@ func (s *session) changeIdentity(requested routing.Identity, arguments [][]byte)
 	}
 	// A transaction keeps the priority of its WATCH.
 	previous.IsLowPriority, previous.IsNormalPriority = requested.IsLowPriority, requested.IsNormalPriority
+	previous.IsHighPriority = requested.IsHighPriority
 	if s.watchLink != nil && requested != previous {
 		s.endWatch()
 		s.hasWatchFailed = true

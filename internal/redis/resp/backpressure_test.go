@@ -208,7 +208,20 @@ func TestClientPriorityMarksLaterWrites(t *testing.T) {
 		require.Equal(t, expected, held[0].request.Priority)
 		site.completeRequests(held...)
 	}
-	client.expectReplies("+OK", "+OK", "-ERR priority is 'urgent', expected LOW or NORMAL", "+OK", "+RESET", "+OK")
+	client.expectReplies("+OK", "+OK", "-ERR priority is 'urgent', expected LOW, NORMAL or HIGH", "+OK", "+RESET", "+OK")
+}
+
+func TestHighPriorityMakesLaterWritesUrgent(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	client := site.dialServer(t, 0)
+	site.holdRequests()
+	client.sendCommands("SET a 1", "CLIENT PRIORITY high", "CLIENT PRIORITY", "SET a 2", "CLIENT PRIORITY normal", "SET a 3")
+	held := site.takeRequests(t, 3)
+	for index, write := range held {
+		require.Equal(t, index == 1, write.request.IsUrgent)
+	}
+	site.completeRequests(held...)
+	client.expectReplies("+OK", "+OK", "+HIGH", "+OK", "+OK", "+OK")
 }
 
 func TestPriorityFallsAsPipelineDeepens(t *testing.T) {

@@ -16,10 +16,11 @@ import (
 // ClientPriority is the argument of a connection's last CLIENT PRIORITY. If it is empty, the user decides the mode.
 type ClientPriority string
 
-// LowClientPriority selects bulk mode, and NormalClientPriority ends it.
+// LowClientPriority selects bulk mode, HighClientPriority makes writes urgent, and NormalClientPriority ends either.
 const (
 	LowClientPriority    ClientPriority = "LOW"
 	NormalClientPriority ClientPriority = "NORMAL"
+	HighClientPriority   ClientPriority = "HIGH"
 )
 
 const (
@@ -48,8 +49,8 @@ func EncodeLateWrite(isBulkMode bool) []byte {
 // ParseClientPriority parses the argument of CLIENT PRIORITY.
 func ParseClientPriority(argument []byte) (ClientPriority, error) {
 	priority := ClientPriority(command.NormalizeOption(argument))
-	if priority != LowClientPriority && priority != NormalClientPriority {
-		return "", fmt.Errorf("ERR priority is '%.128s', expected LOW or NORMAL", argument)
+	if priority != LowClientPriority && priority != NormalClientPriority && priority != HighClientPriority {
+		return "", fmt.Errorf("ERR priority is '%.128s', expected LOW, NORMAL or HIGH", argument)
 	}
 	return priority, nil
 }
@@ -67,13 +68,16 @@ func (c *connection) handleClientPriority(arguments [][]byte) error {
 		c.priority = priority
 		return c.acknowledgeCommand(arguments)
 	default:
-		c.output = AppendPriority(c.output, c.isBulkMode())
+		c.output = AppendPriority(c.output, c.isBulkMode(), c.priority == HighClientPriority)
 		return nil
 	}
 }
 
 // AppendPriority appends the reply to CLIENT PRIORITY without an argument.
-func AppendPriority(buffer []byte, isBulkMode bool) []byte {
+func AppendPriority(buffer []byte, isBulkMode, isHigh bool) []byte {
+	if isHigh {
+		return command.AppendStatus(buffer, string(HighClientPriority))
+	}
 	if isBulkMode {
 		return command.AppendStatus(buffer, string(LowClientPriority))
 	}

@@ -209,7 +209,7 @@ func (c *connection) getReceiveTime() time.Time {
 func (c *connection) submitRequests(merge func([][]byte) []byte, requests ...*command.Request) *pendingReply {
 	c.sendOutput()
 	for _, request := range requests {
-		request.User = c.getUserName()
+		request.User, request.IsUrgent = c.getUserName(), c.priority == HighClientPriority
 	}
 	c.isLastCommandWrite = c.mayResend() && !requests[0].IsReadOnly
 	c.updateBulkMode()

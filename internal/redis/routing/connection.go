@@ -21,6 +21,8 @@ type Identity struct {
 	IsLowPriority bool
 	// IsNormalPriority overrides the bulk attribute of the user.
 	IsNormalPriority bool
+	// IsHighPriority makes writes urgent, as CLIENT PRIORITY HIGH does. It overrides only IsNormalPriority.
+	IsHighPriority bool
 }
 
 // rejectionError is a failure of a handshake that another attempt or another node would repeat.
@@ -121,6 +123,8 @@ func (c *connection) runHandshake(key poolKey) error {
 	}
 	if key.identity.IsLowPriority {
 		commands = append(commands, []string{"CLIENT", "PRIORITY", "LOW"})
+	} else if key.identity.IsHighPriority {
+		commands = append(commands, []string{"CLIENT", "PRIORITY", "HIGH"})
 	} else if key.identity.IsNormalPriority {
 		commands = append(commands, []string{"CLIENT", "PRIORITY", "NORMAL"})
 	}

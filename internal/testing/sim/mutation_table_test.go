@@ -107,6 +107,10 @@ var mutations = []mutation{
 
 	{"r5-answer-before-visible", "engine/replica/origin_write.go", "r.addWaiter(op)", "op.finish(op.reply, message.AnsweredRemotely)"},
 	{"r5-evaluate-committed", "engine/replica/leader_proposal.go", "rangelog.SelectEntries(v.log.GetEntriesAfter(p.loadedIndex),", "rangelog.SelectEntries(v.log.GetEntriesAfter(p.loadedIndex)[:max(v.log.HardState.Commit, p.loadedIndex)-p.loadedIndex],"},
+	{"r5-urgent-write-overtakes-at-origin", "engine/replica/origin_window.go", "predecessors == nil || ", "true || "},
+	{"r5-urgent-write-overtakes-at-leader", "engine/replica/leader_admission.go", "earlier != nil && earlier != p", "false"},
+	{"admission-ignores-urgent-keys", "engine/replica/leader_priority.go", "isUrgentKey != nil && ", "false && "},
+	{"admission-queues-urgent-writes", "engine/replica/leader_admission.go", "p.isUrgent = p.request.IsUrgent && ", "p.isUrgent = false && "},
 	{"r5-accept-after-deadline", "engine/replica/leader_proposal.go", "!r.engine.hasDeadlinePassed(p.acceptDeadline) && ", ""},
 	{"r5-uncertain-before-deadline", "engine/replica/origin_operation.go", "op.getCopyLifetime(); lifetime > 0 {", "op.getCopyLifetime(); false {"},
 	{"r5-deadline-ignores-suspend", "engine/replica/origin_write_deadline.go", " || referenceAt <= e.clock.reading.ResumedAt", ""},
@@ -129,6 +133,7 @@ var mutations = []mutation{
 	{"r10-renewal-ignores-later-write", "engine/replica/expiry_write.go", "max(p.Arrival.Time, l.lastArrivalTime)", "p.Arrival.Time"},
 	{"r10-renewal-ignores-previous-leader", "engine/replica/expiry_write.go", "return convertToUnixMilliseconds(last.GetTime())", "return 1"},
 	{"r10-renewal-ignores-compacted-log", "engine/replica/expiry_write.go", " && p.Arrival.CommittedIndex >= l.untimedIndex", ""},
+	{"r10-waiting-renewal-overtaken", "engine/replica/leader_admission.go", "if p.request.CanRenewKey() {", "if false {"},
 	{"r10-renewal-not-sorted", "engine/replica/expiry_write.go", "\tv.sortProposalsByArrival()\n", ""},
 	{"r10-renewal-overtaken-by-write", "engine/replica/leader_proposal.go", "if isBehindLateRenewal || ", "if "},
 	{"r10-renewal-overtaken-by-seal", "engine/replica/expiry_write.go", "until = min(until, v.findProtectedExpiration(p, until)-1)", "_ = p"},

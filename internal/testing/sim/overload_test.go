@@ -43,14 +43,28 @@ func reserveLargeHeap(t *testing.T) {
 
 // openLoad sends one command at a fixed rate, and counts its outcomes.
 type openLoad struct {
-	rate     int
-	priority command.Priority
+	rate      int
+	priority  command.Priority
+	isUrgent  bool
+	keyPrefix string
 	loadCounts
 }
 
 type loadCounts struct {
 	successCount, failureCount int
 	maxLatency                 time.Duration
+	latencies                  []time.Duration
+}
+
+func (c loadCounts) getMedianLatency() time.Duration {
+	if slices.Sort(c.latencies); len(c.latencies) == 0 {
+		return 0
+	}
+	return c.latencies[len(c.latencies)/2]
+}
+
+func (c loadCounts) String() string {
+	return fmt.Sprintf("{%d succeeded, %d failed, p50 %d ms, max %d ms}", c.successCount, c.failureCount, c.getMedianLatency().Milliseconds(), c.maxLatency.Milliseconds())
 }
 
 // startOpenLoad sends a SET of valueSize bytes, or a GET if that is zero, to each of origins in turn. Both use 256 keys.
@@ -59,14 +73,14 @@ func startOpenLoad(s *simulation, origins []*node, rate, valueSize int) *openLoa
 	var sendCommand func()
 	sendCommand = func() {
 		s.schedule(time.Second/time.Duration(load.rate), sendCommand)
-		key := fmt.Appendf(nil, "open-%d", s.random.IntN(256))
+		key := fmt.Appendf(nil, "%sopen-%d", load.keyPrefix, s.random.IntN(256))
 		request, err := command.Parse(2, chooseValue(valueSize == 0, [][]byte{[]byte("GET"), key}, [][]byte{[]byte("SET"), key, value}))
 		s.requireNoError(err)
-		request.Priority = load.priority
+		request.Priority, request.IsUrgent = load.priority, load.isUrgent
 		p, sentAt := drawElement(s.random, origins...).process, s.now
 		recordReply := func(reply []byte, _ bool) {
 			*chooseValue(bytes.HasPrefix(reply, []byte("-")), &load.failureCount, &load.successCount)++
-			load.maxLatency = max(load.maxLatency, s.now-sentAt)
+			load.maxLatency, load.latencies = max(load.maxLatency, s.now-sentAt), append(load.latencies, s.now-sentAt)
 		}
 		if s.probeBuffer = s.probeBuffer[:0]; request.IsReadOnly && !p.isPaused {
 			if _, isLocal := p.engine.ReadLocal(request.Slot, request.Keys, make([]storage.Record, 1), &s.probeBuffer); isLocal {
@@ -219,7 +233,7 @@ func TestNetworkOverloadDelaysNoRead(t *testing.T) {
 	}
 }
 
-// TestOneSlowLinkSlowsOnlyBulkWrites doubles a load that takes about two thirds of one holder's link.
+// TestOneSlowLinkSlowsOnlyBulkWrites raises the load to about four thirds of one holder's link.
 func TestOneSlowLinkSlowsOnlyBulkWrites(t *testing.T) {
 	t.Parallel()
 	for name, priority := range map[string]command.Priority{"ordinary": command.PipelinedPriority, "bulk": command.LowPriority} {
@@ -227,7 +241,8 @@ func TestOneSlowLinkSlowsOnlyBulkWrites(t *testing.T) {
 			t.Parallel()
 			reserveLargeHeap(t)
 			runOnTopology(t, "world8", func(s *simulation) {
-				const steadyRate = 750
+				const totalRate = 1500
+				steadyRate := chooseValue(priority.IsBulk(), 250, 750) // The link must carry the lowest bulk rate too.
 				for _, n := range s.nodes {
 					n.cpuCosts = cpuCosts{perCall: 40 * time.Microsecond, perKiB: 7 * time.Microsecond}
 				}
@@ -237,13 +252,14 @@ func TestOneSlowLinkSlowsOnlyBulkWrites(t *testing.T) {
 				writes, reads := startOpenLoad(s, others, steadyRate, 16<<10), startOpenLoad(s, others, 1000, 0)
 				slowSiteReads := startOpenLoad(s, []*node{slow}, 100, 0)
 				s.runFor(8 * time.Second)
-				added := startOpenLoad(s, others, steadyRate, 16<<10)
+				added := startOpenLoad(s, others, totalRate-steadyRate, 16<<10)
 				added.priority = priority
 				measureLoads(s, 12*time.Second, writes, reads, slowSiteReads)
 				t.Logf("writes %+v, added %+v, reads %+v, at the slow site %+v", writes.loadCounts, added.loadCounts, reads.loadCounts, slowSiteReads.loadCounts)
 				require.Zero(t, writes.failureCount+reads.failureCount)
 				require.Less(t, reads.maxLatency, 60*time.Millisecond)
 				require.Equal(t, priority.IsBulk(), added.failureCount > 0)
+				require.False(t, priority.IsBulk() && slowSiteReads.failureCount > 0, "the bulk load has failed reads at the slow site")
 			})
 		})
 	}

@@ -92,6 +92,7 @@ func drawSettings(seed uint64) settings {
 	if random.IntN(3) == 0 {
 		chosen.visibility.IsUnscheduledKey = func(key []byte) bool { return key[len(key)-1] == 'a' }
 	}
+	chosen.visibility.IsUrgentKey = func(key []byte) bool { return key[len(key)-1] == 'b' }
 	hasLargeSites := random.IntN(3) == 0
 	for range chosen.voterSiteCount + drawElement(random, 0, 1, 1, 2) {
 		nodeCount := 1

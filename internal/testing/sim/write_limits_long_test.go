@@ -36,7 +36,7 @@ func TestBulkLoadGetsNoOtherWriteRefused(t *testing.T) {
 		writes := startOpenLoad(s, s.nodes, 200, 100)
 		writes.priority, startOpenLoad(s, s.nodes, 600, 64<<10).priority = command.PipelinedPriority, command.BulkPriority
 		s.runFor(8 * time.Second)
-		assert.Zero(knownissue.ExpectIntermittentFailure(t, "bulk-load-fails-other-writes"), writes.failureCount)
+		assert.Zero(t, writes.failureCount)
 	})
 }
 

@@ -1,0 +1,51 @@
+package policy
+
+import (
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+)
+
+const (
+	// maxChargeDuration is the longest that one write delays the following ones. At minRate it covers one largest value.
+	maxChargeDuration = MaxQueueDelay * 3 / 5
+	// urgentRate, in units per second, is about 500 small writes. It leaves half of minRate to ordinary writes.
+	urgentRate = minRate / 2
+)
+
+// tokenBucket paces writes.
+type tokenBucket struct {
+	credit    Cost // Negative after a write that exceeded it.
+	rate      float64
+	updatedAt clock.Instant
+}
+
+// addCredit accumulates rate since the last call, up to burstDuration of it, and returns the credit.
+func (b *tokenBucket) addCredit(now clock.Instant, rate float64, burstDuration time.Duration) Cost {
+	b.rate = rate
+	b.credit, b.updatedAt = min(b.credit+b.convertToCost(now.Sub(b.updatedAt)), b.convertToCost(burstDuration)), now
+	return b.credit
+}
+
+func (b *tokenBucket) convertToCost(duration time.Duration) Cost {
+	return Cost(b.rate * duration.Seconds())
+}
+
+// chargeCost returns the part of cost that exceeds maxChargeDuration, and is not charged.
+func (b *tokenBucket) chargeCost(cost Cost) (uncharged Cost) {
+	charge := min(cost, b.convertToCost(maxChargeDuration))
+	b.credit -= charge
+	return cost - charge
+}
+
+// UrgentReserve limits the writes that pass a queue. The zero value is ready.
+type UrgentReserve struct{ bucket tokenBucket }
+
+// ReserveCost takes cost from the reserve, and reports false if the reserve has less.
+func (r *UrgentReserve) ReserveCost(now clock.Instant, cost Cost) bool {
+	if r.bucket.addCredit(now, urgentRate, time.Second) < cost {
+		return false
+	}
+	r.bucket.credit -= cost
+	return true
+}

@@ -1,0 +1,129 @@
+//go:build long
+
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/leasekv/leasekv/internal/redis/command"
+)
+
+// admissionCapacity is about the number of writes of admissionValueSize bytes that runAdmissionScript's voters carry in a second.
+const admissionCapacity, admissionValueSize = 5000, 2048
+
+// admissionRun has the loads that run beside the one under test.
+type admissionRun struct {
+	*simulation
+	urgentWrites, reads *openLoad
+	usualLatency        time.Duration // The median of urgentWrites in an idle cluster.
+}
+
+// runAdmissionScript uses the topology of the flag -topology, and voters whose CPUs limit the rate of writes.
+func runAdmissionScript(t *testing.T, script func(*admissionRun)) {
+	t.Helper()
+	t.Parallel()
+	runOnTopology(t, *timingTopology, func(s *simulation) {
+		copyCount := time.Duration(2*s.voterSiteCount + len(s.nodes)) // That all voters together receive or send.
+		for _, n := range s.nodes {
+			n.cpuCosts = cpuCosts{perCall: 10 * time.Microsecond, perKiB: 400 * time.Microsecond / copyCount}
+		}
+		r := &admissionRun{simulation: s, urgentWrites: startOpenLoad(s, s.nodes[1:], 50, 1), reads: startOpenLoad(s, s.nodes[1:s.voterSiteCount+1], 500, 0)}
+		r.urgentWrites.priority, r.urgentWrites.isUrgent = command.UnpipelinedPriority, true
+		s.runFor(4 * time.Second)
+		measureLoads(s, 2*time.Second, r.urgentWrites)
+		r.usualLatency = r.urgentWrites.getMedianLatency()
+		script(r)
+	})
+}
+
+// assertUnaffected runs for duration, in which no read, urgent write or command of loads may fail, nor a median latency rise by a tenth.
+func (r *admissionRun) assertUnaffected(t *testing.T, duration time.Duration, loads ...*openLoad) {
+	t.Helper()
+	r.assertNoFailure(t, duration, loads...)
+	for index, load := range append(loads, r.urgentWrites) {
+		assert.Less(t, load.getMedianLatency(), r.usualLatency*11/10, "load %d", index)
+	}
+}
+
+func (r *admissionRun) assertNoFailure(t *testing.T, duration time.Duration, loads ...*openLoad) {
+	t.Helper()
+	loads = append(loads, r.urgentWrites, r.reads)
+	measureLoads(r.simulation, duration, loads...)
+	t.Logf("usual latency %v; loads %v", r.usualLatency, loads)
+	for index, load := range loads {
+		assert.Zero(t, load.failureCount, "load %d", index)
+	}
+}
+
+func TestStepFromIdleNeedsNoRamp(t *testing.T) {
+	runAdmissionScript(t, func(r *admissionRun) {
+		writes := startOpenLoad(r.simulation, r.nodes, admissionCapacity*7/10, admissionValueSize)
+		r.assertNoFailure(t, 3*time.Second, writes)
+		r.assertUnaffected(t, time.Second, writes)
+	})
+}
+
+func TestRestartedLeaderNeedsNoRamp(t *testing.T) {
+	runAdmissionScript(t, func(r *admissionRun) {
+		writes := startOpenLoad(r.simulation, r.nodes[1:], admissionCapacity*7/10, admissionValueSize)
+		r.runFor(4 * time.Second)
+		r.crashNodes(1)
+		r.startNodes(1)
+		r.assertNoFailure(t, 12*time.Second, writes)
+		assert.Positive(t, r.nodes[0].process.engine.GetStatus().LeaderRangeCount)
+		r.assertUnaffected(t, time.Second, writes)
+	})
+}
+
+func TestOverloadDelaysNoUrgentWrite(t *testing.T) {
+	runAdmissionScript(t, func(r *admissionRun) {
+		flood := startOpenLoad(r.simulation, r.nodes, 3*admissionCapacity, admissionValueSize)
+		flood.priority = command.UnpipelinedPriority
+		r.assertNoFailure(t, 6*time.Second)
+		flood.loadCounts = loadCounts{}
+		r.assertUnaffected(t, 8*time.Second)
+		t.Log(flood)
+		assert.Greater(t, flood.successCount, 8*admissionCapacity*8/10)
+		assert.Greater(t, flood.failureCount, flood.successCount)
+	})
+}
+
+func TestHotSlotFailsNoOtherWrite(t *testing.T) {
+	runAdmissionScript(t, func(r *admissionRun) {
+		writes := startOpenLoad(r.simulation, r.nodes, admissionCapacity/4, admissionValueSize)
+		r.runFor(3 * time.Second)
+		flood := startOpenLoad(r.simulation, r.nodes, 2*admissionCapacity, admissionValueSize)
+		flood.keyPrefix, r.urgentWrites.keyPrefix = "{hot}", "{hot}urgent"
+		r.assertNoFailure(t, 10*time.Second, writes)
+		t.Log(flood)
+		assert.Positive(t, flood.failureCount)
+	})
+}
+
+func TestBulkLoadDelaysNoOtherWrite(t *testing.T) {
+	runAdmissionScript(t, func(r *admissionRun) {
+		writes := startOpenLoad(r.simulation, r.nodes, admissionCapacity/4, admissionValueSize)
+		r.runFor(3 * time.Second)
+		bulk := startOpenLoad(r.simulation, r.nodes[1:2], 2*admissionCapacity, admissionValueSize)
+		bulk.priority = command.LowPriority
+		r.assertUnaffected(t, 12*time.Second, writes)
+		t.Log(bulk)
+		assert.Greater(t, bulk.successCount, 12*admissionCapacity/2)
+	})
+}
+
+func TestBusyMinorityOfSitesSlowsNoOrdinaryWrite(t *testing.T) {
+	runAdmissionScript(t, func(r *admissionRun) {
+		healthyCount := len(r.nodes) - (len(r.nodes)-r.voterSiteCount)/3
+		for _, n := range r.nodes[healthyCount:] {
+			n.schedulingDelay, n.cpuCosts.perKiB = 5*time.Millisecond, 80*time.Microsecond
+		}
+		writes := startOpenLoad(r.simulation, r.nodes[:healthyCount], admissionCapacity/4, admissionValueSize)
+		r.runFor(3 * time.Second)
+		writes.rate *= 3
+		r.assertUnaffected(t, 8*time.Second, writes)
+	})
+}

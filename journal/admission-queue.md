@@ -1,0 +1,47 @@
+# One admission queue that starts open
+
+**Problem.** [The previous controller](admission.md) always held a rate limit just above the usage, and any three busy nodes could lower it.
+One slow edge site therefore got over half of the world's writes refused when the load rose. A restarted leader stayed far below its rate,
+because each step rescanned every waiting proposal (64% of its CPU). A bulk load or one hot hash tag got freezes refused.
+
+## Design
+
+- Ordinary writes have no limit until a voter or most sites report a queue. Bulk writes have their own rate, which any node can lower, and which their origins enforce.
+- Origins and leaders use the same queue. Its flows are slots, not ranges: with ranges, the other keys of a hot range would fail with the hot tag.
+- Single and pipelined writes share the ordinary class equally. Strict priority for single writes would let a connection pool starve a multiplexing client.
+- A waiting proposal is not in the list that a step scans. Only waiting renewals are scanned, once in each renewal interval (rule R10).
+- An urgent write never waits. It takes along the writes that it must follow, or has them refused.
+
+## Real processes
+
+Three alternating runs each, on 7 to 10 CPUs of an otherwise idle machine, with three voters and phases of 10 s. The freezes were not urgent. Times are in ms.
+
+| Phase | `b1d367f` | This design |
+|---|---|---|
+| A sole voter restarts into 30,000 writes/s | Under 21,000/s for the first 14 s (two runs; the third timed out) | 30,000/s from the first second; p99 normal after 4 s |
+| One edge site is starved, and the load triples | 55 to 63% refused, p50 1,233 to 1,296 | None refused, p50 554 to 582 against 501 before |
+| Two edge sites are busy, and the load doubles | 34 to 45% refused | None refused, p50 582 to 612 |
+| Large batches beside 4,200 single writes/s | 1 to 3% of writes and freezes refused; freeze p50 747 to 960 | None refused; 319 to 336 against 319 |
+| 20,000 writes/s to one tag | 6 to 8% of the other writes refused, and 13 to 21% of that tag's freezes | None refused; freeze p50 353 to 390 against 319; check p99 12 to 20, against 7 to 12 |
+
+The batches ran at 1,700 writes/s, against 3,400 to 4,600. The likely cause is that delayed reads lowered the bulk rate to its minimum. They now leave it the rate
+of the ordinary writes, as they did before.
+
+## What failed on the way
+
+Single runs, in the simulator on world8 unless stated. Most steps included other changes.
+
+| Attempt | Result | Remedy |
+|---|---|---|
+| No margin in the lead, because it adds 300 ms to urgent writes | A doubled load on full uplinks delayed a read by 246 ms | The margin applies only after a steep rise, and in the first congestion |
+| Only the delay of the leader's own entries counts | One voter's full uplink is a minority for the other leaders, so they kept growing: 206 ms | That voter's entries count too. With slower growth: 24 to 57 ms, where the previous design had 16 |
+| No bound at all before congestion | At four times a load that used 70% of the CPUs, two voters handed over their leaderships | Busy CPUs bound the rise. The last voter to drain an overload keeps its role |
+| That bound follows the utilization, and a cut follows the last usage | A real node fell to 4,000 of 30,000 writes/s: its engine was 80% busy at either rate, and stalls lowered the usage | The bound decays slowly and widens while nothing queues. A cut ignores stalled rounds, and is undone if the congestion ends before it could act |
+| The leader also enforces the bulk rate exactly | After each cut it refused light bulk writers, whose origins had not heard yet | It enforces twice the rate |
+| One commit window for both classes | The first second of a bulk load failed 1 to 66 ordinary writes | A window for each class, and an origin starts with a share of the bulk rate |
+| An origin whose window has shrunk waits until it fits | A hot tag failed 0.9% of the other writes at 40 sites | It starts one write for every four that finish: none failed |
+
+## Costs
+
+An open start overshoots. From idle to three times the capacity, no read or urgent write failed, but in the first 6 s the slowest read of a written key took 1.9 s
+(0.9 s at 40 sites), and the urgent p50 was 13 to 21% higher. Afterwards it was 6 to 9% higher. A rise within the capacity makes writes up to 300 ms slower for a second or more.
