@@ -22,6 +22,9 @@ for itself and for the peers that have attested to it. If it is at a voter site,
 - An emptied node attests nothing until it has been confirmed, since it may have lost the removal. A non-voter on an undeclared snapshot cannot know that.
 
 **Cost.** One more record in each renewal's reply; its CPU cost was not measured. Keys of a secured cluster stop if the record's range has no majority and half of the nodes are unreachable.
-In a cluster of two nodes with one voter for each range, that is the loss of one particular node.
+With three voter sites of two nodes and no other site, one site and a second voter of the record suffice; the other ranges then refuse too, although they have a majority.
+Letting half of the nodes confirm would avoid that, but each side of an even partition would then keep its users.
+
+**Two nodes.** There the loss of one particular machine stopped every key: 32 of 32 reads failed, against 18 before. Either node is therefore a quorum, and `user` reports `NOT in force` while the other does not answer.
 
 **Tests.** The scenarios `partitioned-voters-miss-a-user-change`, `record-voters-are-down` and `emptied-node-joins-partitioned-voters`, and the mutations `users-*`.

@@ -196,7 +196,7 @@ func countServableRanges(cluster *topology.Cluster, names []string) (rangeCount 
 		named := slices.DeleteFunc(slices.Clone(voters), func(id topology.NodeID) bool { return !slices.Contains(names, cluster.GetNode(id).Name) })
 		return len(named) >= rangelog.GetMajority(len(voters))
 	}
-	if cluster.SupportsSettingsQuorums() && !hasMajority(command.LocateMembershipKey(cluster)) && len(names) < rangelog.GetMajority(len(cluster.Nodes)) {
+	if cluster.SupportsSettingsQuorums() && !hasMajority(command.LocateMembershipKey(cluster)) && len(names) < settings.GetNodeQuorumSize(len(cluster.Nodes)) {
 		return 0
 	}
 	for rangeID := range topology.RangeID(cluster.RangeCount) {

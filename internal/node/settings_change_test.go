@@ -31,4 +31,10 @@ func TestUnreachedNodesServeOnlyWithAQuorum(t *testing.T) {
 	require.Equal(t, 3, countServableRanges(cluster, others))
 	require.Zero(t, countServableRanges(cluster, others[:2]))
 	require.Equal(t, 2, countServableRanges(cluster.WithClusterVersion(topology.ClusterVersion8), others[:2]))
+
+	pair, err := topology.NewCluster(2, 1, cluster.Sites, nodes[:2])
+	require.NoError(t, err)
+	for _, node := range pair.Nodes {
+		require.Equal(t, 1, countServableRanges(pair, []string{node.Name}))
+	}
 }

@@ -66,13 +66,15 @@ func TestAbsentNodeIsConfirmedOnlyWithCurrentSettings(t *testing.T) {
 	}
 }
 
-// newClusterWithSameSitePeers has two ranges, and two nodes in its last site.
-func newClusterWithSameSitePeers(t *testing.T, voterSiteCount, siteCount int) *testCluster {
-	c := bootstrapTestCluster(t, voterSiteCount, siteCount-voterSiteCount+1, stepDuration)
+// newClusterWithSameSitePeers has peerCount nodes in its last site, and as many ranges.
+func newClusterWithSameSitePeers(t *testing.T, voterSiteCount, siteCount, peerCount int) *testCluster {
+	c := bootstrapTestCluster(t, voterSiteCount, siteCount-voterSiteCount+peerCount-1, stepDuration)
 	nodes := slices.Clone(c.configuration.Nodes)
-	nodes[siteCount].Site = nodes[siteCount-1].Site
+	for index := siteCount; index < len(nodes); index++ {
+		nodes[index].Site = nodes[siteCount-1].Site
+	}
 	var err error
-	c.configuration, err = topology.NewCluster(2, 1, c.configuration.Sites[:siteCount], nodes)
+	c.configuration, err = topology.NewCluster(peerCount, 1, c.configuration.Sites[:siteCount], nodes)
 	require.NoError(t, err)
 	for _, n := range c.nodes {
 		require.NoError(t, n.startEngine())
@@ -82,21 +84,46 @@ func newClusterWithSameSitePeers(t *testing.T, voterSiteCount, siteCount int) *t
 	return c
 }
 
-func TestPartitionedMajorityOfOneRangeIsNotConfirmed(t *testing.T) {
-	c := newClusterWithSameSitePeers(t, 1, 1)
-	for channel := range transport.ChannelCount {
-		c.setLinks(linkDropping, channel, c.nodes, c.nodes)
-	}
+// splitNodes returns two halves of the nodes. The first starts with a voter of the membership record.
+func (c *testCluster) splitNodes() (recordHalf, otherHalf []*testNode) {
 	recordIndex := c.nodes[0].engine.getRecordVoters()[0] - 1
-	c.nodes[recordIndex].engine.SetSettings(buildUserSettings(10, 1))
+	nodes := slices.Concat(c.nodes[recordIndex:], c.nodes[:recordIndex])
+	return nodes[:len(nodes)/2], nodes[len(nodes)/2:]
+}
+
+func TestPartitionedMajorityOfOneRangeIsNotConfirmed(t *testing.T) {
+	c := newClusterWithSameSitePeers(t, 1, 1, 4)
+	recordHalf, otherHalf := c.splitNodes()
+	for channel := range transport.ChannelCount {
+		c.setLinks(linkDropping, channel, recordHalf, otherHalf)
+		c.setLinks(linkDropping, channel, otherHalf, recordHalf)
+	}
+	recordHalf[0].engine.SetSettings(buildUserSettings(10, 1))
 	c.runFor(settings.SpreadTimeout)
-	require.Empty(t, c.nodes[1-recordIndex].engine.settings.Users)
-	require.Equal(t, settingssync.Unconfirmed, c.nodes[1-recordIndex].getConfirmation())
-	require.Equal(t, settingssync.Confirmed, c.nodes[recordIndex].getConfirmation())
+	for index := range recordHalf {
+		require.Empty(t, otherHalf[index].engine.settings.Users)
+		require.Equal(t, settingssync.Unconfirmed, otherHalf[index].getConfirmation())
+		require.Equal(t, settingssync.Confirmed, recordHalf[index].getConfirmation())
+	}
+}
+
+func TestLossOfOneNodeEndsNoConfirmation(t *testing.T) {
+	for _, nodeCount := range []int{2, 4} {
+		for stoppedIndex := range nodeCount {
+			c := newClusterWithSameSitePeers(t, 1, 1, nodeCount)
+			c.nodes[stoppedIndex].isStopped = true
+			for range 10 * time.Second / stepDuration {
+				c.runStep()
+				for _, n := range c.nodes {
+					require.True(t, n.isStopped || n.getConfirmation() == settingssync.Confirmed, "node %d of %d, stoppedIndex %d", n.id, nodeCount, stoppedIndex)
+				}
+			}
+		}
+	}
 }
 
 func TestSameSitePeersRelayButDoNotRenewConfirmation(t *testing.T) {
-	c := newClusterWithSameSitePeers(t, testVoterCount, testVoterCount+1)
+	c := newClusterWithSameSitePeers(t, testVoterCount, testVoterCount+1, 2)
 	voters, sameSitePeers := c.nodes[:testVoterCount], c.nodes[testVoterCount:]
 	for _, isolated := range [][]*testNode{sameSitePeers[:1], sameSitePeers[1:], sameSitePeers} {
 		c.setLinks(linkOpen, transport.LeaseChannel, voters, sameSitePeers)
@@ -196,10 +223,13 @@ func TestRestartedVotersConfirmEachOther(t *testing.T) {
 }
 
 func TestMajorityOfOneRangeSufficesWithoutUsers(t *testing.T) {
-	for stoppedIndex := range 2 {
-		c := newClusterWithSameSitePeers(t, 1, 1)
-		c.nodes[stoppedIndex].isStopped, c.nodes[1-stoppedIndex].engine.options.HasNoUsers = true, true
-		c.runFor(10 * time.Second)
-		require.Equal(t, settingssync.Confirmed, c.nodes[1-stoppedIndex].getConfirmation(), "stoppedIndex %d", stoppedIndex)
+	c := newClusterWithSameSitePeers(t, 1, 1, 4)
+	recordHalf, otherHalf := c.splitNodes()
+	for index := range recordHalf {
+		recordHalf[index].isStopped, otherHalf[index].engine.options.HasNoUsers = true, true
+	}
+	c.runFor(10 * time.Second)
+	for _, n := range otherHalf {
+		require.Equal(t, settingssync.Confirmed, n.getConfirmation())
 	}
 }

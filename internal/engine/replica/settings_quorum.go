@@ -8,7 +8,6 @@ import (
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/cluster/settings"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/engine/settingssync"
 	"github.com/leasekv/leasekv/internal/redis/command"
@@ -86,7 +85,7 @@ func (e *Engine) findNodeMajorityConfirmation() clock.Instant {
 		}
 	}
 	slices.Sort(instants)
-	return instants[len(instants)-rangelog.GetMajority(len(instants))]
+	return instants[len(instants)-settings.GetNodeQuorumSize(len(instants))]
 }
 
 // canAttestSettings reports whether this node has every change that it has stored, as far as it can tell.

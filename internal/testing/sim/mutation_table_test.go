@@ -25,7 +25,7 @@ var mutations = []mutation{
 	{"exclusion-stays-ready", "engine/replica/status.go", "!result.IsExcluded &&", ""},
 
 	{"users-confirmed-by-any-range", "engine/replica/settings_quorum.go", "min(rangeConfirmedAt, e.findNodeMajorityConfirmation())", "rangeConfirmedAt"},
-	{"users-confirmed-by-half-of-the-nodes", "engine/replica/settings_quorum.go", "rangelog.GetMajority(len(instants))", "rangelog.GetMajority(len(instants)-1)"},
+	{"users-confirmed-by-half-of-the-nodes", "engine/replica/settings_quorum.go", "settings.GetNodeQuorumSize(len(instants))", "settings.GetNodeQuorumSize(len(instants)-1)"},
 	{"users-need-the-record-voters", "engine/replica/settings_quorum.go", "if !e.confirmation.quorum.isSeeking {", "if true {"},
 	{"users-attested-by-an-empty-disk", "engine/replica/settings_quorum.go", "return e.confirmation.verification.isComplete ||", "return true ||"},
 
