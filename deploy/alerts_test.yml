@@ -135,3 +135,15 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 390m
         exp_samples: [{value: 50}]
+  - interval: 1m
+    input_series:
+      - {series: 'leasekv_client_port_certificate_expiry_timestamp_seconds{instance="a"}', values: 86700x10}
+      - {series: 'leasekv_client_port_certificate_expiry_timestamp_seconds{instance="b"}', values: 0x10}
+      - {series: 'leasekv_certificate_expiry_timestamp_seconds{instance="a"}', values: 63072000x10}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: LeasekvCertificateExpiring, exp_alerts: []}
+      - eval_time: 6m
+        alertname: LeasekvCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: The certificate of a expires in 23h 59m 0s.}

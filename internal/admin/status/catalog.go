@@ -97,7 +97,7 @@ var Descriptions = map[ProblemKind]Description{
 	VersionMismatch: {Warning, "LeasekvVersionMismatch", "Nodes run different releases",
 		"Finish the upgrade. Releases without a common wire version refuse each other."},
 	CertificateMismatch: {Warning, "LeasekvCertificateMismatch", "Nodes trust different CA certificates",
-		"Copy the current ca.crt to every node before any node gets a certificate of a new CA."},
+		"Copy the current ca.crt and ca.crl to every node, and do so before any node gets a certificate of a new CA."},
 	SettingsMismatch: {Warning, "LeasekvSettingsMismatch", "Nodes have different settings or users",
 		"Set the value with leasekv config set, or make any change with leasekv user: either replaces what the nodes' own files say."},
 	UpgradeUnfinished: {Warning, "LeasekvUpgradeUnfinished", "The upgrade is unfinished",
