@@ -178,10 +178,10 @@ func (r *recoveryRun) checkFencing(cluster *topology.Cluster) error {
 		voterSets[index] = cluster.GetVoters(topology.RangeID(index))
 	}
 	fencing := forcedrecovery.PlanFencing(cluster, slices.CompactFunc(voterSets, slices.Equal), func(id topology.NodeID) bool { return r.client.Errors[id] == nil })
-	if len(fencing.UnfencedWitnesses) == 0 || r.AssumesPoweredOff || r.getMode() == forcedrecovery.ReportOnly {
+	if len(fencing.UnfencedConfirmers) == 0 || r.AssumesPoweredOff || r.getMode() == forcedrecovery.ReportOnly {
 		return nil
 	}
-	return fmt.Errorf("nothing was changed: %s", describeUnfencedWitnesses(r.names.listNames(fencing.UnfencedWitnesses)))
+	return fmt.Errorf("nothing was changed: %s", describeUnfencedConfirmers(r.names.listNames(fencing.UnfencedConfirmers)))
 }
 
 // failureDetectionTime lets the nodes notice a peer that failed just before the command started.
@@ -238,7 +238,7 @@ func (r *recoveryRun) printProgress(progress forcedrecovery.Progress) {
 func (r *recoveryRun) buildReport(plans []forcedrecovery.Plan) recoveryReport {
 	report := buildRecoveryReport(r.client.Cluster, r.names, plans, slices.Collect(maps.Keys(r.client.Errors)))
 	if r.AssumesPoweredOff {
-		report.UnfencedWitnesses = nil
+		report.UnfencedConfirmers = nil
 	}
 	return report
 }
@@ -292,7 +292,7 @@ func (r *recoveryRun) explainError(err error) error {
 		return fmt.Errorf("%s, and %w; start every node that still has its disk, or resume the ranges with --accept-data-loss", blocked, err)
 	case errors.Is(err, forcedrecovery.ErrTooFewLogs):
 		return fmt.Errorf("%s, and %w; start every node that still has its disk, or resume the ranges with %s", blocked, err, noRestoreRemedy)
-	case errors.Is(err, forcedrecovery.ErrTooFewWitnesses):
+	case errors.Is(err, forcedrecovery.ErrNoSiteLease):
 		return fmt.Errorf("%d of %d ranges do not serve, because %w; start or reconnect %s, or remove those that will never run again "+
 			"with --accept-data-loss --destroyed", r.report.PendingRangeCount, r.report.RangeCount, err, formatShortList(r.report.UnreachableNodes))
 	case errors.Is(err, forcedrecovery.ErrUnknownMember):

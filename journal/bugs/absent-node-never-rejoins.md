@@ -15,6 +15,6 @@ and the node learned of them from another non-voter in 2 s.
 But a tester showed that a voter adopted a configuration that `recover` had abandoned, and expelled the voter with the only copy of 200 acknowledged writes.
 Requiring a ready peer passed that test, but a majority of the abandoned side can be ready too. The outage of one node is the lesser bug.
 
-**Tests.** The expected failure `TestNodeRejoinsAfterEveryPeerWasReplaced`, and `TestVotersDoNotChangeByAMajorityUnknownToTheNonVoterSites`. `TestFailedVoterIsReplacedAfterTheMissingWitness` shows that the refusal leaves a way to repair a failed voter.
+**Tests.** The expected failure `TestNodeRejoinsAfterEveryPeerWasReplaced`, and `TestVotersDoNotChangeByAMajorityUnknownToTheNonVoterSites`. `TestFailedVoterIsReplacedAfterTheOutdatedHolder` shows that the refusal leaves a way to repair a failed voter.
 
 **Cost.** That of the refusal: while half of the non-voter sites are down, a further voter change is refused. What remains is not fixed.

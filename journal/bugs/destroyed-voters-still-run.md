@@ -1,6 +1,6 @@
 # Voters that were declared destroyed can serve
 
-**Found by** a review of the documented limits, and shown on real processes by an independent tester (a model). **Fixed** where non-voter sites outnumber voter sites, by the [witness lease](../witness-lease.md).
+**Found by** a review of the documented limits, and shown on real processes by an independent tester (a model). **Fixed** where non-voter sites outnumber voter sites, by the [site lease](../site-lease.md).
 
 **Symptom.** Three of five voters were paused and cut off, and `recover --destroyed` named them. When they resumed, they served stale reads and acknowledged writes that were then lost.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Answers and subscriptions report the committed position of the Raft log. The stored commit index lags too, so an intact voter that finds no leader votes for no log below the highest one. Only its first recovery requires that: the entries may be uncommitted, and their voter may never start.
 
-**Tests.** The scenarios `restored-machine-meets-*-of-rebooted-voter` and `rebooted-voter-returns-with-lost-writes`, with the mutations `r6-only-store-is-witness` and `r6-unconfirmed-entries-not-required`.
+**Tests.** The scenarios `restored-machine-meets-*-of-rebooted-voter` and `rebooted-voter-returns-with-lost-writes`, with the mutations `r6-only-store-is-reporter` and `r6-unconfirmed-entries-not-required`.
 
 **Cost.** If the voter with the highest log fails between that start and the election, the restarted voter is of no use for five lease periods.

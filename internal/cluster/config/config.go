@@ -15,7 +15,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
-// ClockSource says what vouches for the error bound of the wall clock.
+// ClockSource selects the provider of the error bound of the wall clock.
 type ClockSource string
 
 // The values of clock.source.

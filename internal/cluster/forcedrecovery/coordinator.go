@@ -100,10 +100,10 @@ var (
 	ErrMissingNodes = errors.New("too few voters or copies answer")
 	// ErrUnconfirmedVoters means that a plan has UnconfirmedNodes.
 	ErrUnconfirmedVoters = errors.New("the voter roles may have moved without the knowledge of the nodes that answer")
-	// ErrUnfencedVoters means that a plan has UnfencedWitnesses.
+	// ErrUnfencedVoters means that a plan has UnfencedConfirmers.
 	ErrUnfencedVoters = errors.New("the voters that do not answer would keep serving if they still run")
-	// ErrTooFewWitnesses means that a range is not blocked, and the nodes that answer cannot give its voters a witness lease.
-	ErrTooFewWitnesses = errors.New("neither every voter nor over half of the non-voter sites answer")
+	// ErrNoSiteLease means that a range is not blocked, and the nodes that answer cannot give its voters a site lease.
+	ErrNoSiteLease = errors.New("neither every voter nor over half of the non-voter sites answer")
 	// ErrConflict means that a plan has a Conflict.
 	ErrConflict = errors.New("the copies have conflicting histories")
 	// ErrPartitioned means that a plan has IsPartitioned.
@@ -139,8 +139,8 @@ func (c *Coordinator) Run() (result Result, err error) {
 		if err != nil || len(result.Blocked)+result.PendingCount == 0 {
 			return result, err
 		}
-		if len(result.Blocked) == 0 && c.lacksWitnesses() {
-			return result, ErrTooFewWitnesses
+		if len(result.Blocked) == 0 && c.lacksConfirmers() {
+			return result, ErrNoSiteLease
 		}
 	}
 	return result, fmt.Errorf("%d of %d ranges do not serve yet, which leasekv status follows", len(result.Blocked)+result.PendingCount, c.Cluster.RangeCount)
@@ -164,7 +164,7 @@ func (c *Coordinator) checkPlans(plans []Plan) error {
 			return ErrMissingNodes
 		case len(plan.UnconfirmedNodes) > 0:
 			return ErrUnconfirmedVoters
-		case len(plan.UnfencedWitnesses) > 0 && !c.AssumesPoweredOff:
+		case len(plan.UnfencedConfirmers) > 0 && !c.AssumesPoweredOff:
 			return ErrUnfencedVoters
 		case len(plan.Conflict) > 0:
 			return ErrConflict
@@ -289,7 +289,7 @@ func (c *Coordinator) resumeRanges(result *Result) error {
 	plans := slices.DeleteFunc(slices.Clone(result.Blocked), func(plan Plan) bool {
 		return 2*len(plan.listAcceptors()) <= len(plan.Voters) || plan.isPreempted(plan.Copies)
 	})
-	if err := c.waitForWitnessLeases(plans); err != nil {
+	if err := c.waitForSiteLeases(plans); err != nil {
 		return err
 	}
 	resumptions := map[topology.NodeID][]Resumption{}

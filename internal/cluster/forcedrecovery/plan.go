@@ -172,10 +172,10 @@ func (s *survey) countNonVoterSites() (siteCount, answeredCount int) {
 	return siteCount, answeredCount
 }
 
-// hasWitnessQuorum reports whether there are non-voter sites, and half of them or more answer. A silent voter could otherwise
+// hasHalfOfNonVoterSites reports whether there are non-voter sites, and half of them or more answer. A silent voter could otherwise
 // restart the old epoch by rule R6, with voters that return to disks from before their fences. No report excludes such a
 // disk, since a copy on a spare host is Unproven, like the original after a reboot.
-func (s *survey) hasWitnessQuorum() bool {
+func (s *survey) hasHalfOfNonVoterSites() bool {
 	siteCount, answeredCount := s.countNonVoterSites()
 	return siteCount > 0 && 2*answeredCount >= siteCount
 }
@@ -202,9 +202,9 @@ func (s *survey) listVoterSets(best Copy) [][]topology.NodeID {
 // listMissingNodes returns the silent nodes that leave no majority of a voter set that could serve, that may have the only copy,
 // or whose history the operator keeps.
 func (s *survey) listMissingNodes(best Copy) (missing []topology.NodeID) {
-	voterSets, hasFencedWitnesses := s.listVoterSets(best), s.hasWitnessQuorum()
+	voterSets, hasFencedSites := s.listVoterSets(best), s.hasHalfOfNonVoterSites()
 	for _, voters := range voterSets {
-		if silent := s.listSilentNodes(voters); 2*len(silent) >= len(voters) || !hasFencedWitnesses {
+		if silent := s.listSilentNodes(voters); 2*len(silent) >= len(voters) || !hasFencedSites {
 			missing = append(missing, silent...)
 		}
 	}
@@ -212,7 +212,7 @@ func (s *survey) listMissingNodes(best Copy) (missing []topology.NodeID) {
 	if s.mayLackVoterChange() {
 		missing = append(missing, s.listSilentNodes(slices.Concat(voterSets...))...)
 		siteCount, answeredCount := s.countNonVoterSites()
-		needsEveryHolder = needsEveryHolder || len(missing) == 0 && !hasFencedWitnesses && siteCount-answeredCount > 1 // Two sites can be a majority.
+		needsEveryHolder = needsEveryHolder || len(missing) == 0 && !hasFencedSites && siteCount-answeredCount > 1 // Two sites can be a majority.
 		// One change moves a sole vote to any node, and no other site needs to learn of that.
 		if len(missing) == 0 && slices.ContainsFunc(s.findNewest().VoterSets, func(voters []topology.NodeID) bool { return len(voters) == 1 }) {
 			for _, site := range s.cluster.Sites {
@@ -233,7 +233,7 @@ func (s *survey) listMissingNodes(best Copy) (missing []topology.NodeID) {
 // listUnconfirmedNodes returns every silent node that the operator has not named, unless those that answer would know of a
 // change of the voters: half of the voters with their logs, and half of the non-voter sites or all but one.
 func (s *survey) listUnconfirmedNodes() (unconfirmed []topology.NodeID) {
-	if siteCount, answeredCount := s.countNonVoterSites(); !s.mayLackVoterChange() && (s.hasWitnessQuorum() || siteCount-answeredCount <= 1) {
+	if siteCount, answeredCount := s.countNonVoterSites(); !s.mayLackVoterChange() && (s.hasHalfOfNonVoterSites() || siteCount-answeredCount <= 1) {
 		return nil
 	}
 	for _, site := range s.cluster.Sites {

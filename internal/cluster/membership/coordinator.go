@@ -186,7 +186,7 @@ func (e *execution) beginChange(ctx context.Context, record *Record, statuses St
 			return nil, fmt.Errorf("range %d has no majority of running voters without %s; %s", rangeID, node.Name, restartAdvice)
 		}
 	}
-	if err := cmp.Or(record.checkWitnesses(next.Change.Target, statuses), record.checkUnsupersededCount(next.Change.Target, statuses)); err != nil {
+	if err := cmp.Or(record.checkOutdatedHolders(next.Change.Target, statuses), record.checkUnsupersededCount(next.Change.Target, statuses)); err != nil {
 		return nil, err
 	}
 	next.UnsupersededClusters = append(record.listUnsupersededClusters(statuses), summarizeCluster(record.Cluster))

@@ -20,7 +20,7 @@ const (
 	UpgradePath = "/upgrade"
 
 	maxRequestIDCount = 16
-	// maxEncodedBytes leaves room for the membership in the value that holds both.
+	// maxEncodedBytes leaves capacity for the membership in the value that holds both.
 	maxEncodedBytes = 512 << 10
 	// MaxDecodedBytes bounds received settings, which a merge can make larger than a change can.
 	MaxDecodedBytes = 4 * maxEncodedBytes

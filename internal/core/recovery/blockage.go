@@ -16,8 +16,8 @@ const (
 	NotBlocked Cause = iota
 	// VoterMissing means that the voters that have answered cannot confirm the log without Blockage.Node.
 	VoterMissing
-	// WitnessesMissing means that a majority lacks proof of an intact disk, and too few non-voter sites have reported.
-	WitnessesMissing
+	// PositionReportsMissing means that a majority lacks proof of an intact disk, and too few non-voter sites have reported.
+	PositionReportsMissing
 	// CopyMissing means that Blockage.Node has a copy, and no voter sends this one any.
 	CopyMissing
 	// ConfigurationOld means that Blockage.Node runs, and joined after the configuration that the voters have.
@@ -30,8 +30,8 @@ const (
 	HistoryConflict
 	// StoppedByOperator means that leasekv recover has stopped the voter, and no new epoch has begun.
 	StoppedByOperator
-	// WitnessLeaseMissing means that the voter runs, and reaches neither every voter nor over half of the non-voter sites (rule R12).
-	WitnessLeaseMissing
+	// SiteLeaseMissing means that the voter runs, and reaches neither every voter nor over half of the non-voter sites (rule R12).
+	SiteLeaseMissing
 	// CauseCount is the number of causes.
 	CauseCount
 )
@@ -47,7 +47,7 @@ func (b Blockage) Describe(nodeName string) string {
 	switch b.Cause {
 	case VoterMissing:
 		return fmt.Sprintf("voter %s does not answer, and too few other voters and sites can confirm the logs", nodeName)
-	case WitnessesMissing:
+	case PositionReportsMissing:
 		return "a majority of the voters has rebooted or was restored, and at most half of the non-voter sites answer to confirm their logs"
 	case ConfigurationOld:
 		return fmt.Sprintf("node %s joined after this node's configuration, so this node's disk is older than the cluster", nodeName)
@@ -61,7 +61,7 @@ func (b Blockage) Describe(nodeName string) string {
 		return fmt.Sprintf("node %s has writes that the voters have lost and replaced by others", nodeName)
 	case StoppedByOperator:
 		return "leasekv recover has stopped the voters and has not finished"
-	case WitnessLeaseMissing:
+	case SiteLeaseMissing:
 		return "the voters need either every voter or over half of the non-voter sites, and too few of those answer"
 	default:
 		return ""

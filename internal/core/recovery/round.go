@@ -154,7 +154,7 @@ func (r *Round) FindBlockage() Blockage {
 	case missingVoter != 0 && !r.HasSiteMajority():
 		return Blockage{VoterMissing, missingVoter}
 	case !isProven && !r.HasSiteMajority(), own.State == Intact && !r.HasWaited && !r.HasSiteMajority():
-		return Blockage{Cause: WitnessesMissing}
+		return Blockage{Cause: PositionReportsMissing}
 	default:
 		return Blockage{}
 	}

@@ -65,7 +65,7 @@ func TestFindBlockage(t *testing.T) {
 		"four logs behind a holder":           {fourLogs, func(r *Round) { r.MinTerm, r.HolderReports = 5, listReports(PositionReport{7, laterPosition}) }, Blockage{HolderAhead, 7}},
 		"three logs and a lost one":           {[]State{Unproven, Lost, Intact, Running, silent}, setMinTerm(5), Blockage{VoterMissing, 5}},
 		"all rebooted":                        {[]State{Unproven, Unproven, Lost}, nil, Blockage{}},
-		"all rebooted without reports":        {[]State{Unproven, Unproven, Intact}, removeSiteMajority, Blockage{Cause: WitnessesMissing}},
+		"all rebooted without reports":        {[]State{Unproven, Unproven, Intact}, removeSiteMajority, Blockage{Cause: PositionReportsMissing}},
 		"one rebooted without reports":        {[]State{Unproven, Intact, Running}, removeSiteMajority, Blockage{}},
 		"majority lost":                       {[]State{Lost, Lost, Running}, nil, Blockage{Cause: DisksLost}},
 		"stopped voter":                       {[]State{Unproven, Unproven, Stopped}, nil, Blockage{VoterMissing, 3}},

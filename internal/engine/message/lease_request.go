@@ -105,7 +105,7 @@ const (
 	knownFlags = IsLeavingFlag | IsLoadedFlag | IsVoterFlag | IsRequiredFlag | IsFencedFlag
 )
 
-// CopyReport makes a holder a witness of the history (rule R8).
+// CopyReport tells a voter which history a holder's copy has (rule R8).
 type CopyReport struct {
 	// Position is the highest committed position that the holder has had.
 	Position storage.Position

@@ -1,7 +1,3 @@
-// Package replica implements the replication and lease protocol of one node, for all of its ranges.
-//
-// The engine is a deterministic state machine: time, randomness, the network and the disk are passed in, and it
-// starts no goroutine. docs/protocol.md states the rules R1 to R12 that the comments cite.
 package replica
 
 import (
@@ -364,6 +360,7 @@ func (e *Engine) flush() {
 }
 
 // runTick does the periodic work. Its cost depends on the number of peers and of active ranges only.
+// doc.go states the dependencies between its steps.
 func (e *Engine) runTick() {
 	interval := e.timing.GetRenewalInterval()
 	stall := max(e.clock.now.Sub(e.lastTickAt)-2*interval, 0)

@@ -69,7 +69,7 @@ func (e *Engine) receiveFeed(from *peer, d *message.Decoder) {
 		default:
 		}
 	}
-	// The entries of an earlier stream are as good as any, but its offsets and times have no meaning.
+	// Entries with a stale stream token are accepted, but header.Offset and header.CompleteAt are ignored.
 	if s := from.holderStream; s != nil && s.state.GetToken() == header.Token {
 		s.feedOffset, s.feedCompleteAt = header.Offset, header.CompleteAt
 	}
@@ -291,7 +291,7 @@ func (r *replica) getStallBackoff() (backoff time.Duration) {
 	return backoff
 }
 
-// hasTimelySource reports whether another voter's feed keeps up, which shows that this node's own link has room.
+// hasTimelySource reports whether another voter's feed keeps up, which shows that this node's own link has spare bandwidth.
 func (r *replica) hasTimelySource() bool {
 	e := r.engine
 	return slices.ContainsFunc(r.voterSubscriptions, func(l voterSubscription) bool {

@@ -29,8 +29,8 @@ func (v *voter) isDelayedByElection(p *proposal) bool {
 	return p.IsResent && e.clock.now.Sub(v.leader.electedAt) < e.timing.GetMaxRoundTrip() && !e.isOverloadRecent()
 }
 
-// reserveCapacity reports whether the leader has room for a proposal. One that was resent cannot be refused, only
-// ignored, which leaves its client uncertain, so it gets more room.
+// reserveCapacity reports whether the leader has queue capacity for a proposal. One that was resent cannot be refused, only
+// ignored, which leaves its client uncertain, so its limit is higher.
 func (v *voter) reserveCapacity(p *proposal) bool {
 	e := v.replica.engine
 	p.isUrgent = p.request.IsUrgent && e.leadership.admission.Urgent.ReserveCost(e.clock.now, policy.GetCost(len(p.Payload)))

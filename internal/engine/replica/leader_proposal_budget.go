@@ -24,7 +24,7 @@ func (e *Engine) isWriteMemoryFull(p *proposal) bool {
 	return max(e.leadership.proposalBytes, e.stateWriter.unstoredBytes) > e.getWriteMemoryLimit(p.request.Priority, p.isUrgent)
 }
 
-// retainRecords gives a queued proposal its loaded records, or marks it as refused if they have no room.
+// retainRecords gives a queued proposal its loaded records, or marks it as refused if they exceed the memory limit.
 func (e *Engine) retainRecords(p *proposal, records []storage.Record) {
 	e.leadership.proposalBytes -= p.recordBytes
 	p.records, p.recordBytes = records, int64(command.GetValueSize(records))
@@ -40,7 +40,7 @@ func (e *Engine) hasCapacityForExpansion(p *proposal) bool {
 	return e.leadership.admission.HasCapacityForExpansion(e.clock.now, p.entryExpansionBytes, p.expansionPriority)
 }
 
-// buildEntry returns the entry of an accepted proposal, or nil while its expansion waits for room, and the work that it took.
+// buildEntry returns the entry of an accepted proposal, or nil while its expansion waits for capacity, and the work that it took.
 // A refusal is an entry too, because only the log can refuse every copy of a request.
 func (v *voter) buildEntry(p *proposal, batch []*rangelog.Entry, lead time.Duration) (_ *rangelog.Entry, work int, _ error) {
 	e := v.replica.engine

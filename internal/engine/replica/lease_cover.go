@@ -11,8 +11,8 @@ import (
 // The holder counts the grants only if this voter has verified that its history has the holder's copy (rule R8).
 func (v *voter) coverSubscriber(holder *subscriber) {
 	r, s := v.replica, holder.stream
-	if v.witnessLease.isMissing {
-		r.writeWitnessBlockage(s)
+	if v.siteLease.isMissing {
+		r.writeSiteLeaseBlockage(s)
 		return
 	}
 	base, entries := lease.BuildCover(&r.state, &v.log.Log)

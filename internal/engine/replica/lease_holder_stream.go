@@ -28,7 +28,7 @@ type holderStream struct {
 	promiseTime rangelog.Schedule // Of the next Cover or Release.
 
 	feedOffset uint64 // Confirmed, which reopens the voter's window.
-	// completeAt is a local time by which the voter had committed no entry that it has not delivered.
+	// feedCompleteAt is a local time by which the voter had committed no entry that it has not delivered.
 	feedCompleteAt clock.Instant
 
 	snapshotSequence uint64 // The last snapshot chunk received.

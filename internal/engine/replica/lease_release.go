@@ -64,7 +64,7 @@ func (v *voter) commitThrough(index uint64) {
 // advanceRelease implements rule R3.
 func (v *voter) advanceRelease() {
 	r, e := v.replica, v.replica.engine
-	if e.expireWitnessLeases(); v.witnessLease.isMissing {
+	if e.expireSiteLeases(); v.siteLease.isMissing {
 		return
 	}
 	releasedIndex, blockerExpiresAt := v.releaseTracker.FindReleasedIndex(&r.state, e.clock.reading, r.getAcknowledgements)

@@ -34,8 +34,8 @@ type voterStream struct {
 	exclusion     policy.Exclusion
 	// leadRoundTrip is roundTrip from before any exclusion, so that the queues of an excluded holder do not raise the lead.
 	leadRoundTrip time.Duration
-	// witnessedUntil is when the last reply that the holder has confirmed stops counting in rule R12, or zero once it has.
-	witnessedUntil clock.Instant
+	// confirmedUntil is when the last reply that the holder has confirmed stops counting in rule R12, or zero once it has.
+	confirmedUntil clock.Instant
 
 	// As the holder last reported.
 	grantDuration, roundTrip, lead   time.Duration
@@ -120,7 +120,7 @@ func (r *replica) addSubscriber(s *voterStream, flags message.SubscriptionFlags,
 	case !isFound && r.blockage.Cause != recovery.NotBlocked:
 		r.writeVoterRecord(s, message.Blockage(r.blockage))
 	}
-	r.updateWitnessLease()
+	r.updateSiteLease()
 	r.checkReportedCopy(holder)
 	r.requestMembershipCheck()
 }
@@ -133,7 +133,7 @@ func (r *replica) removeSubscriber(node topology.NodeID) {
 		r.subscribers[index].stopFeed()
 		r.subscribers[index].stream.subscriptionCount--
 		r.subscribers = slices.Delete(r.subscribers, index, index+1)
-		r.updateWitnessLease()
+		r.updateSiteLease()
 		r.requestMembershipCheck()
 	}
 }
@@ -225,7 +225,7 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 	if len(s.feed.heldReplicas) == 0 && !e.hasBacklog() {
 		s.feed.completeAt = request.SentAt
 	}
-	e.recordWitnessConfirmation(s, request.ConfirmedAt)
+	e.recordSiteConfirmation(s, request.ConfirmedAt)
 	s.state.AnswerRequest(request.SentAt, e.decideGrant(s, request.ConfirmedAt), e.clock.now)
 }
 

@@ -218,7 +218,7 @@ func (op *operation) abandonWrite(reply []byte) {
 	}
 }
 
-// expireOperations ends the operations of e.timeouts whose deadline has passed.
+// expireOperations ends the operations of e.origin.timeouts whose deadline has passed.
 func (e *Engine) expireOperations() {
 	for len(e.origin.timeouts) > 0 && e.clock.now > e.origin.timeouts[0].deadline {
 		if op := e.origin.timeouts[0]; !op.extendTimeout() {

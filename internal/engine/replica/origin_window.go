@@ -9,7 +9,7 @@ import (
 	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
-// maxWindowDelay is how long a write waits for room in a window. It leaves time for the leader's queue and a failover.
+// maxWindowDelay is how long a write waits for capacity in a window. It leaves time for the leader's queue and a failover.
 const maxWindowDelay = 1500 * time.Millisecond
 
 // writeWindow bounds this node's writes in progress at one leader, by the limits that the leader has

@@ -46,7 +46,7 @@ type voter struct {
 	recoveredAt      clock.Instant
 	requiredPosition storage.Position // See recovery.Decision.
 	lastCopyCheck    copyCheckInput
-	witnessLease     witnessLease
+	siteLease        siteLease
 	addition         pendingAddition
 }
 
@@ -69,7 +69,7 @@ func (v *voter) startRaft() {
 	v.raft, v.recovery, v.appliedIndex, v.appliedVoters = node, nil, v.log.Base.Index, v.log.BaseVoters
 	v.election.roleTerm = v.getTerm()
 	r.setBlockage(recovery.Blockage{})
-	r.startWitnessLease()
+	r.startSiteLease()
 	v.coverSubscribers()
 	v.observeTerm(r.voterMetadata.minTerm)
 	v.markDirty()
@@ -173,7 +173,7 @@ func (v *voter) recordReady(ready *consensus.Ready) {
 	}
 	if ready.AppliedVoters != nil {
 		v.appliedVoters = ready.AppliedVoters
-		r.updateWitnessLease()
+		r.updateSiteLease()
 		r.requestReconciliation()
 	}
 	if v.appliedIndex = ready.AppliedIndex; len(ready.Entries) > 0 || v.appliedIndex > r.state.Log.GetLastIndex() {

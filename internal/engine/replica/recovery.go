@@ -239,7 +239,7 @@ func (v *voter) endExpiredRound() {
 	}
 	// A new holder knows only the configured voters.
 	isConfigured := slices.Contains(r.engine.cluster.GetVoters(r.id), r.engine.self.id)
-	if blockage.Cause == recovery.WitnessesMissing || blockage.Cause == recovery.VoterMissing && !isConfigured {
+	if blockage.Cause == recovery.PositionReportsMissing || blockage.Cause == recovery.VoterMissing && !isConfigured {
 		v.contactNodes(r.listUnreportedHolders())
 	}
 }

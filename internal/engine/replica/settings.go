@@ -40,7 +40,7 @@ func (e *Engine) applySettings(next *settings.Settings) {
 	}
 }
 
-// getLongestCandidacy returns zero unless the node knows of a change, so that an edited file does not pass for that knowledge.
+// getLongestCandidacy returns zero unless the node knows of a change, so that an edited file does not count as that knowledge.
 func (e *Engine) getLongestCandidacy() time.Duration {
 	return policy.Timing{Period: e.settings.LeasePeriods.Max}.GetMaxCandidacy()
 }

@@ -98,9 +98,9 @@ var disasterScenarios = []scenario{
 		}
 		s.requireWriteWithin(3, s.leasePeriod)
 	}},
-	{"late-witness-is-ahead", 1, 3, nil, func(s *simulation) { meetLateWitness(s, 3*time.Second, time.Second/10) }},
-	{"late-witness-is-behind", 1, 3, nil, func(s *simulation) { meetLateWitness(s, time.Second/10, 3*time.Second) }},
-	{"witness-has-only-a-watermark", 1, 2, nil, func(s *simulation) {
+	{"late-reporter-is-ahead", 1, 3, nil, func(s *simulation) { meetLateReporter(s, 3*time.Second, time.Second/10) }},
+	{"late-reporter-is-behind", 1, 3, nil, func(s *simulation) { meetLateReporter(s, time.Second/10, 3*time.Second) }},
+	{"reporter-has-only-a-watermark", 1, 2, nil, func(s *simulation) {
 		backup := s.backUpDisk(1)
 		s.dropFeed(2)
 		s.dropFeed(3)
@@ -126,7 +126,7 @@ var disasterScenarios = []scenario{
 		s.dropMessages(nodeIDs{3}, nodeIDs{1, 2})
 		s.runFor(s.leasePeriod / 4)
 	}},
-	{"witness-has-only-a-digest", 1, 1, useDigests, func(s *simulation) {
+	{"reporter-has-only-a-digest", 1, 1, useDigests, func(s *simulation) {
 		backup := s.backUpDisk(1)
 		s.dropFeed(2)
 		s.repeatWrites(1, time.Second)
@@ -137,7 +137,7 @@ var disasterScenarios = []scenario{
 		s.healLinks()
 		s.runFor(20 * time.Second) // The new history reaches the index of the last digest.
 	}},
-	{"witness-has-only-a-higher-term", 1, 1, nil, func(s *simulation) {
+	{"reporter-has-only-a-higher-term", 1, 1, nil, func(s *simulation) {
 		backup := s.backUpDisk(1)
 		s.dropFeed(2)
 		s.raiseTerm(1)
@@ -218,9 +218,9 @@ var disasterScenarios = []scenario{
 	}},
 }
 
-// meetLateWitness rolls back the only voter while node 4, the only holder with the lost writes, is cut off. Both histories
+// meetLateReporter rolls back the only voter while node 4, the only holder with the lost writes, is cut off. Both histories
 // continue in a term with the same counter, with writes for the given durations.
-func meetLateWitness(s *simulation, lostDuration, newDuration time.Duration) {
+func meetLateReporter(s *simulation, lostDuration, newDuration time.Duration) {
 	backup := s.backUpDisk(1)
 	s.dropMessages(nodeIDs{2, 3}, allNodes)
 	writeFor := func(duration time.Duration) {

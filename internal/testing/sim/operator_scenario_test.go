@@ -166,8 +166,8 @@ var operatorScenarios = []scenario{
 	}},
 	{"superseded-intact-disk-is-not-lossless", 3, 0, nil, func(s *simulation) { recoverWithFormerHost(s, disk.copyDisk) }},
 	{"superseded-rebooted-disk-is-not-lossless", 3, 0, nil, func(s *simulation) { recoverWithFormerHost(s, disk.cloneDisk) }},
-	{"silent-voter-has-the-witnesses", 3, 1, nil, func(s *simulation) { returnAcceptorToOldEpoch(s, newDisk(s.cluster)) }},
-	{"silent-voter-needs-no-witness", 3, 0, nil, func(s *simulation) { returnAcceptorToOldEpoch(s, newDisk(s.cluster)) }},
+	{"silent-voter-has-the-confirmers", 3, 1, nil, func(s *simulation) { returnAcceptorToOldEpoch(s, newDisk(s.cluster)) }},
+	{"silent-voter-needs-no-confirmer", 3, 0, nil, func(s *simulation) { returnAcceptorToOldEpoch(s, newDisk(s.cluster)) }},
 	{"silent-voter-joins-original-of-copied-disk", 3, 0, nil, func(s *simulation) {
 		s.backUpDisk(2)
 		s.crashNodes(2)

@@ -60,7 +60,7 @@ var restoreScenarios = []scenario{
 			s.repeatWrites(1, time.Second/10)
 		}
 	}},
-	{"former-voter-is-only-witness", 3, 0, func(chosen *settings) { chosen.rangeCount, chosen.slotCount = 2, 2 }, func(s *simulation) {
+	{"former-voter-is-only-reporter", 3, 0, func(chosen *settings) { chosen.rangeCount, chosen.slotCount = 2, 2 }, func(s *simulation) {
 		// Node 4 takes the ranges of node 3, which drops its copies. The other disks and the configuration then change back.
 		backups := s.backUpDisks(1, 2)
 		original, added := s.cluster.Nodes, s.createNode(s.getNode(3).site)
@@ -158,7 +158,7 @@ var restoreScenarios = []scenario{
 		s.requireBlockage(3, "node-1 has writes that the voters have lost")
 		s.checkConvergence()
 	}},
-	{"fenced-holder-is-no-witness", 3, 1, nil, func(s *simulation) {
+	{"fenced-holder-is-no-reporter", 3, 1, nil, func(s *simulation) {
 		// A recovery may have fenced node 2 on another host, and begun an epoch that node 4 has not heard of.
 		s.crashNodes(1)
 		holder := s.getNode(4).process
@@ -229,7 +229,7 @@ var restoreScenarios = []scenario{
 			s.failf("unavailable", "node 4 has no lease from nodes 1 and 3")
 		}
 	}},
-	{"new-witness-does-not-know-voter", 1, 1, nil, func(s *simulation) {
+	{"new-reporter-does-not-know-voter", 1, 1, nil, func(s *simulation) {
 		s.cutPower(s.getNode(1), time.Second)
 		sites := append(slices.Clone(s.cluster.Sites), topology.Site{Name: "site-3", Region: "site-3"})
 		sites[0].IsVoter, sites[1].IsVoter = false, true

@@ -15,7 +15,7 @@ import (
 )
 
 // With three voters and four other sites, a voter needs every voter or three of the nodes 4 to 7 (rule R12).
-var witnessLeaseScenarios = []scenario{
+var siteLeaseScenarios = []scenario{
 	{"destroyed-voters-are-cut-off", 3, 4, nil, func(s *simulation) {
 		s.partitionNodes(1, 2, 4, 5)
 		s.declareDestroyed(1, 2, 4, 5).requireResumption()
@@ -25,7 +25,7 @@ var witnessLeaseScenarios = []scenario{
 		s.dropMessages(nodeIDs{1, 2}, nodeIDs{3, 4})
 		s.dropMessages(nodeIDs{5, 6, 7}, nodeIDs{3, 4})
 		o := s.declareDestroyed(1, 2)
-		o.unreachable = nodeIDs{5, 6, 7} // They miss the new configuration, and so remain witnesses until the fence.
+		o.unreachable = nodeIDs{5, 6, 7} // They miss the new configuration, and so remain confirmers until the fence.
 		s.schedule(s.leasePeriod/4, func() { o.unreachable = nil })
 		o.beforeFences = func() { s.healLinks(); s.partitionNodes(1, 2) }
 		o.requireResumption()
@@ -47,7 +47,7 @@ var witnessLeaseScenarios = []scenario{
 		s.declareDestroyed(1, 2).requireResumption()
 		s.runFor(20 * s.leasePeriod)
 		if !maps.Equal(stored, s.listStoredKeys(s.getNode(1).disk.store, 0)) {
-			s.failf("split-epoch", "node 1 has released a write without a witness lease")
+			s.failf("split-epoch", "node 1 has released a write without a site lease")
 		}
 		s.retireRemovedNodes()
 	}},
@@ -70,7 +70,7 @@ var witnessLeaseScenarios = []scenario{
 		o.assumesPoweredOff = true
 		o.requireResumption()
 	}},
-	{"fenced-sites-are-no-witnesses", 3, 4, nil, func(s *simulation) {
+	{"fenced-sites-are-no-confirmers", 3, 4, nil, func(s *simulation) {
 		s.crashNodes(3)
 		for _, n := range s.nodes[3:5] {
 			p := n.process
@@ -86,12 +86,12 @@ var witnessLeaseScenarios = []scenario{
 		s.partitionNodes(1, 2, 3)
 		s.requireContinuousService(1)
 	}},
-	{"slow-sites-are-witnesses", 3, 4, nil, func(s *simulation) {
+	{"slow-sites-are-confirmers", 3, 4, nil, func(s *simulation) {
 		s.crashNodes(3, 7)
 		s.addLinkFault(time.Hour, linkFault{delay: s.leasePeriod / 2, isAffected: func(from, to *node, _ transport.Channel) bool { return max(from.id, to.id) > 3 }})
 		s.requireContinuousService(1)
 	}},
-	{"returning-site-restores-witness-lease", 3, 4, nil, func(s *simulation) {
+	{"returning-site-restores-site-lease", 3, 4, nil, func(s *simulation) {
 		s.crashNodes(3, 6, 7)
 		s.runFor(3 * s.leasePeriod)
 		s.requireNoService(1, 2, 4)
@@ -101,15 +101,15 @@ var witnessLeaseScenarios = []scenario{
 		s.startNodes(6)
 		s.requireWriteWithin(4, s.leasePeriod)
 	}},
-	{"removal-of-sites-restores-witness-lease", 3, 4, nil, func(s *simulation) {
+	{"removal-of-sites-restores-site-lease", 3, 4, nil, func(s *simulation) {
 		s.crashNodes(3, 6, 7)
 		s.runFor(3 * s.leasePeriod)
-		s.newOperator().requireRefusal(forcedrecovery.ErrTooFewWitnesses)
+		s.newOperator().requireRefusal(forcedrecovery.ErrNoSiteLease)
 		o := s.declareDestroyed(3, 6, 7)
 		s.retireRemovedNodes()
 		s.requireNoError(o.startCommand().waitUntilDone().err)
 	}},
-	{"leader-without-witness-lease-is-replaced", 3, 4, nil, func(s *simulation) {
+	{"leader-without-site-lease-is-replaced", 3, 4, nil, func(s *simulation) {
 		s.dropMessages(nodeIDs{1}, nodeIDs{3, 4, 5})
 		s.runFor(3 * s.leasePeriod)
 		s.requireContinuousService(6)
@@ -118,8 +118,8 @@ var witnessLeaseScenarios = []scenario{
 
 // An assumption of docs/guarantees.md: with the original configuration at node 6, the nodes 1, 2, 4, 5 and 6 get the same
 // messages with and without the recovery, and must serve without it.
-func TestEmptiedWitnessMustStartWithTheRewrittenConfiguration(t *testing.T) {
-	reconnectEmptiedWitness := func(s *simulation, cluster *topology.Cluster) {
+func TestEmptiedConfirmerMustStartWithTheRewrittenConfiguration(t *testing.T) {
+	reconnectEmptiedConfirmer := func(s *simulation, cluster *topology.Cluster) {
 		s.crashNodes(6)
 		s.runFor(s.leasePeriod)
 		s.healLinks()
@@ -130,7 +130,7 @@ func TestEmptiedWitnessMustStartWithTheRewrittenConfiguration(t *testing.T) {
 	requireNoViolation(t, useSites(3, 4), func(s *simulation) {
 		s.partitionNodes(1, 2, 4, 5)
 		s.runFor(8 * s.leasePeriod)
-		reconnectEmptiedWitness(s, s.cluster)
+		reconnectEmptiedConfirmer(s, s.cluster)
 		s.requireWriteWithin(1, s.leasePeriod)
 	})
 	for _, isRewritten := range []bool{false, true} {
@@ -142,7 +142,7 @@ func TestEmptiedWitnessMustStartWithTheRewrittenConfiguration(t *testing.T) {
 			if isRewritten {
 				cluster = s.cluster
 			}
-			reconnectEmptiedWitness(s, cluster)
+			reconnectEmptiedConfirmer(s, cluster)
 			s.requireNoService(1, 2, 4, 5)
 		})
 		assert.Equal(t, isRewritten, violation == nil, "isRewritten %v, violation %v", isRewritten, violation)
@@ -184,7 +184,7 @@ func (s *simulation) requireNoService(ids ...topology.NodeID) {
 	}
 	for _, op := range operations {
 		if s.runUntil(func() bool { return op.outcome != pending }); op.outcome == succeeded {
-			s.failf("split-epoch", "%v succeeds without a witness lease", op)
+			s.failf("split-epoch", "%v succeeds without a site lease", op)
 		}
 	}
 }
@@ -196,7 +196,7 @@ func (s *simulation) requireOnlyNewEpochServes() {
 	s.retireRemovedNodes()
 }
 
-// requireContinuousService requires local reads at the node for longer than a witness lease lasts, and then a write.
+// requireContinuousService requires local reads at the node for longer than a site lease lasts, and then a write.
 func (s *simulation) requireContinuousService(id topology.NodeID) {
 	for end := s.now + 4*s.leasePeriod; s.now < end; s.runFor(s.leasePeriod / 100) {
 		if !s.canReadLocally(s.getNode(id).process, s.slots[0]) {
@@ -248,8 +248,8 @@ func (s *simulation) runRandomFalseDestruction() {
 	s.checkWrites()
 }
 
-// TestWitnessLeaseSeeds has the clusters that TestSeeds lacks, whose non-voter sites outnumber their voter sites.
-func TestWitnessLeaseSeeds(t *testing.T) {
+// TestSiteLeaseSeeds has the clusters that TestSeeds lacks, whose non-voter sites outnumber their voter sites.
+func TestSiteLeaseSeeds(t *testing.T) {
 	runSeeds(t, max(*seedCount/15, 1), func(seed uint64) {
 		random, chosen, script := rand.New(rand.NewPCG(seed, 12)), drawSettings(seed), (*simulation).runRandomFaults
 		if seed%2 == 0 {
@@ -260,7 +260,7 @@ func TestWitnessLeaseSeeds(t *testing.T) {
 			chosen.siteNodeCounts = append(chosen.siteNodeCounts, drawElement(random, chosen.siteNodeCounts...))
 		}
 		if violation := runScript(seed, getTraceOutput(), chosen, script).Violation; violation != nil {
-			t.Errorf("seed %d: %v\nreplay: go test ./internal/testing/sim -run TestWitnessLeaseSeeds -first-seed %d -seed-count 1 -trace-events", seed, violation, seed)
+			t.Errorf("seed %d: %v\nreplay: go test ./internal/testing/sim -run TestSiteLeaseSeeds -first-seed %d -seed-count 1 -trace-events", seed, violation, seed)
 		}
 	})
 }

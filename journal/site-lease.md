@@ -1,4 +1,4 @@
-# Witness lease
+# Site lease
 
 ## Problem
 
@@ -8,11 +8,11 @@ trade is different: voters that reach fewer than 18 of them are usually the smal
 
 ## Design
 
-[R12](../docs/protocol.md#r12-witness-lease) has the rule. The same steps now give no stale read and no lost write, in three runs of three. The alternatives below were argued, not built.
+[R12](../docs/protocol.md#r12-site-lease) has the rule. The same steps now give no stale read and no lost write, in three runs of three. The alternatives below were argued, not built.
 
 | Question | Chosen | Alternative, and its defect |
 |---|---|---|
-| What carries the lease | `ConfirmedAt` and the fence flag, which lease requests already have. No message or byte is added, and holders of b1d367f are valid witnesses | A request of its own would add a message for each site and voter |
+| What carries the lease | `ConfirmedAt` and the fence flag, which lease requests already have. No message or byte is added, and holders of b1d367f are valid confirmers | A request of its own would add a message for each site and voter |
 | What a voter without it stops | Its covers and its releases | Withholding grants leaves the reads that echoes confirm, and the writes. Grants also belong to all ranges, while a fence has one |
 | Where the times are | In the streams. Ranges are visited when a stream expires or returns | An expiry for each range makes the idle cost depend on the range count |
 | When it is checked | Before each answer and each release | A check in the tick comes too late for the requests that queued during a pause |
@@ -31,9 +31,9 @@ An independent tester (a model) found two ways to 200 stale reads of 200, and tw
 
 **The command of b1d367f** makes none of these checks, and needs no log quorum. Nodes now refuse its first change, as they did for the commands before it (`TestOlderRecoveryIsRefused`).
 
-**A fenced node loses its disk,** starts with the old `cluster.toml`, and reaches only the destroyed voters' side. It is then their witness again. With its disk, or with the rewritten file, that side stayed down.
+**A fenced node loses its disk,** starts with the old `cluster.toml`, and reaches only the destroyed voters' side. It is then their confirmer again. With its disk, or with the rewritten file, that side stayed down.
 No rule can prevent it: that side and the emptied node have the same files and messages if nobody ran `recover` and the other sites are merely down. They then have most voters and most sites, and must serve.
-Not counting emptied nodes would give up that promise, and would still miss a disk snapshot. `TestEmptiedWitnessMustStartWithTheRewrittenConfiguration` runs both executions and the remedy.
+Not counting emptied nodes would give up that promise, and would still miss a disk snapshot. `TestEmptiedConfirmerMustStartWithTheRewrittenConfiguration` runs both executions and the remedy.
 
 ## Cost
 
@@ -55,4 +55,4 @@ at the next failure of a voter, until the command runs again.
 
 ## Tests
 
-Twelve scenarios and eight mutations, `r12-*`. `TestWitnessLeaseSeeds` runs the random faults in clusters that have the lease, and random partitions that are declared destroyed; 1,000 seeds passed.
+Twelve scenarios and eight mutations, `r12-*`. `TestSiteLeaseSeeds` runs the random faults in clusters that have the lease, and random partitions that are declared destroyed; 1,000 seeds passed.

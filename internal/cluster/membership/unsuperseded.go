@@ -17,8 +17,8 @@ const maxUnsupersededCount = 64
 
 // ClusterSummary is the part of an earlier configuration on which that rule depends.
 type ClusterSummary struct {
-	// WitnessSites has the nodes of each non-voter site.
-	WitnessSites [][]topology.NodeID `json:"witness_sites"`
+	// NonVoterSites has the nodes of each non-voter site.
+	NonVoterSites [][]topology.NodeID `json:"witness_sites"`
 	// Voters has the voters of each range whose predecessor has other ones.
 	Voters map[topology.RangeID][]topology.NodeID `json:"voters"`
 }
@@ -27,7 +27,7 @@ func summarizeCluster(cluster *topology.Cluster) ClusterSummary {
 	summary := ClusterSummary{Voters: map[topology.RangeID][]topology.NodeID{}}
 	for _, site := range cluster.Sites {
 		if !site.IsVoter {
-			summary.WitnessSites = append(summary.WitnessSites, cluster.GetSiteNodes(site.Name))
+			summary.NonVoterSites = append(summary.NonVoterSites, cluster.GetSiteNodes(site.Name))
 		}
 	}
 	for rangeID := range topology.RangeID(cluster.RangeCount) {
@@ -38,10 +38,10 @@ func summarizeCluster(cluster *topology.Cluster) ClusterSummary {
 	return summary
 }
 
-// listMissingWitnesses returns the nodes at the non-voter sites of earlier that lack r.Cluster, unless over half of those sites have it.
-func (r *Record) listMissingWitnesses(earlier ClusterSummary, statuses Statuses) (names []string) {
+// listOutdatedHolders returns the nodes at the non-voter sites of earlier that lack r.Cluster, unless over half of those sites have it.
+func (r *Record) listOutdatedHolders(earlier ClusterSummary, statuses Statuses) (names []string) {
 	var siteCount, missingCount int
-	for _, nodes := range earlier.WitnessSites {
+	for _, nodes := range earlier.NonVoterSites {
 		members := slices.DeleteFunc(slices.Clone(nodes), func(id topology.NodeID) bool { return r.Cluster.GetNode(id) == nil })
 		if len(members) == 0 {
 			continue
@@ -58,21 +58,21 @@ func (r *Record) listMissingWitnesses(earlier ClusterSummary, statuses Statuses)
 	return names
 }
 
-// listUnsupersededClusters returns the elements of UnsupersededClusters that still have missing witnesses.
+// listUnsupersededClusters returns the elements of UnsupersededClusters that still have outdated holders.
 func (r *Record) listUnsupersededClusters(statuses Statuses) []ClusterSummary {
 	return slices.DeleteFunc(slices.Clone(r.UnsupersededClusters), func(earlier ClusterSummary) bool {
-		return len(r.listMissingWitnesses(earlier, statuses)) == 0
+		return len(r.listOutdatedHolders(earlier, statuses)) == 0
 	})
 }
 
-// checkWitnesses returns an error if target changes the voters of a range so that a majority could serve beside a recovery.
-func (r *Record) checkWitnesses(target *topology.Cluster, statuses Statuses) error {
+// checkOutdatedHolders returns an error if target changes the voters of a range so that a majority could serve beside a recovery.
+func (r *Record) checkOutdatedHolders(target *topology.Cluster, statuses Statuses) error {
 	accepted := r.Cluster
 	if r.Change != nil {
 		accepted = r.Change.Target
 	}
 	for _, earlier := range append(slices.Clip(r.UnsupersededClusters), summarizeCluster(r.Cluster)) {
-		names := r.listMissingWitnesses(earlier, statuses)
+		names := r.listOutdatedHolders(earlier, statuses)
 		if len(names) == 0 {
 			continue
 		}
@@ -92,13 +92,13 @@ func (r *Record) checkWitnesses(target *topology.Cluster, statuses Statuses) err
 	return nil
 }
 
-// checkUnsupersededCount returns an error if UnsupersededClusters is full, unless target amends a change or removes a missing witness.
+// checkUnsupersededCount returns an error if UnsupersededClusters is full, unless target amends a change or removes an outdated holder.
 func (r *Record) checkUnsupersededCount(target *topology.Cluster, statuses Statuses) error {
 	summaries := r.listUnsupersededClusters(statuses)
 	if len(summaries) < maxUnsupersededCount || r.Change != nil {
 		return nil
 	}
-	names := r.listMissingWitnesses(summaries[0], statuses)
+	names := r.listOutdatedHolders(summaries[0], statuses)
 	if slices.ContainsFunc(names, func(name string) bool { return target.GetNode(r.Cluster.FindNode(name).ID) == nil }) {
 		return nil
 	}
@@ -108,7 +108,7 @@ func (r *Record) checkUnsupersededCount(target *topology.Cluster, statuses Statu
 // isNextSoleVoterUnknown reports whether the change has yet to give a sole vote to a node that it has added, while no non-voter has
 // r.Cluster. The recovery of a sole voter needs every node, so one is enough.
 func (r *Record) isNextSoleVoterUnknown(statuses Statuses) bool {
-	sites := summarizeCluster(r.Change.Origin).WitnessSites
+	sites := summarizeCluster(r.Change.Origin).NonVoterSites
 	if len(sites) == 0 || slices.ContainsFunc(slices.Concat(sites...), func(id topology.NodeID) bool { return r.isClusterUsedBy(statuses[id]) }) {
 		return false
 	}

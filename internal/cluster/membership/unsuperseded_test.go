@@ -54,7 +54,7 @@ func TestRecordStaysBoundedWhileASiteIsDown(t *testing.T) {
 	require.Empty(t, nodes.getRecord().UnsupersededClusters)
 }
 
-func TestFailedVoterIsReplacedAfterTheMissingWitness(t *testing.T) {
+func TestFailedVoterIsReplacedAfterTheOutdatedHolder(t *testing.T) {
 	for _, repair := range []Request{newRemoval("d0"), newRenaming("d0", "d2")} {
 		nodes := newFakeNodes(t, 1)
 		nodes.downNames = "d0"

@@ -2,7 +2,7 @@ package topology
 
 import "slices"
 
-// SiteLayout is the part of a configuration on which the witness lease depends (rule R12).
+// SiteLayout is the part of a configuration on which the site lease depends (rule R12).
 type SiteLayout struct {
 	// VoterCount is the number of voters of a range.
 	VoterCount int `json:"voter_count"`
@@ -27,9 +27,9 @@ func (c *Cluster) GetLayoutWithDestroyedNodes() *SiteLayout {
 	return c.BuildSiteLayout()
 }
 
-// GetWitnessQuorum returns the number of non-voter sites that a voter needs while another voter is silent. It is zero unless
+// GetSiteQuorum returns the number of non-voter sites that a voter needs while another voter is silent. It is zero unless
 // those sites outnumber the voter sites, and a majority of the voters can lack one.
-func (l *SiteLayout) GetWitnessQuorum() int {
+func (l *SiteLayout) GetSiteQuorum() int {
 	nonVoterCount := len(l.Sites) - l.VoterCount
 	if l.VoterCount < 3 || nonVoterCount <= l.VoterCount {
 		return 0
@@ -37,24 +37,24 @@ func (l *SiteLayout) GetWitnessQuorum() int {
 	return nonVoterCount/2 + 1
 }
 
-// ListUnfencedWitnesses returns the nodes that could give a witness lease to the unfenced ones of voters: all of voters, or
+// ListUnfencedConfirmers returns the nodes that could give a site lease to the unfenced ones of voters: all of voters, or
 // the unfenced nodes of a quorum of the other sites. It returns nil if there are too few.
-func (l *SiteLayout) ListUnfencedWitnesses(voters []NodeID, isFenced func(NodeID) bool) (witnesses []NodeID) {
+func (l *SiteLayout) ListUnfencedConfirmers(voters []NodeID, isFenced func(NodeID) bool) (confirmers []NodeID) {
 	siteCount := 0
 	for _, nodes := range l.Sites {
 		hasVoter := slices.ContainsFunc(nodes, func(id NodeID) bool { return slices.Contains(voters, id) })
 		if unfenced := slices.DeleteFunc(slices.Clone(nodes), isFenced); !hasVoter && len(unfenced) > 0 {
-			witnesses, siteCount = append(witnesses, unfenced...), siteCount+1
+			confirmers, siteCount = append(confirmers, unfenced...), siteCount+1
 		}
 	}
-	if siteCount < l.GetWitnessQuorum() {
-		witnesses = nil
+	if siteCount < l.GetSiteQuorum() {
+		confirmers = nil
 	}
 	if !slices.ContainsFunc(voters, isFenced) {
-		witnesses = append(witnesses, voters...)
+		confirmers = append(confirmers, voters...)
 	}
-	return witnesses
+	return confirmers
 }
 
-// SupportsWitnessLeaseCause reports whether every node can decode the blockage of a voter without a witness lease.
-func (c *Cluster) SupportsWitnessLeaseCause() bool { return c.HasClusterVersion(ClusterVersion9) }
+// SupportsSiteLeaseCause reports whether every node can decode the blockage of a voter without a site lease.
+func (c *Cluster) SupportsSiteLeaseCause() bool { return c.HasClusterVersion(ClusterVersion9) }

@@ -1,0 +1,59 @@
+package forcedrecovery
+
+import (
+	"slices"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/policy"
+)
+
+// Fencing says whether a recovery stops the voters that it does not reach, by the end of their site lease (rule R12).
+type Fencing struct {
+	// UnfencedConfirmers do not answer, and could let a majority of the voters serve beside the new epoch.
+	UnfencedConfirmers []topology.NodeID `json:"unfenced_confirmers,omitempty"`
+	// awaitsSiteLease is set if voters that do not answer may serve until that lease ends.
+	awaitsSiteLease bool
+}
+
+// PlanFencing takes no node as stopped because it was declared destroyed.
+func PlanFencing(cluster *topology.Cluster, voterSets [][]topology.NodeID, isAnswered func(topology.NodeID) bool) (fencing Fencing) {
+	layout := cluster.GetLayoutWithDestroyedNodes()
+	for _, voters := range voterSets {
+		if silent := slices.DeleteFunc(slices.Clone(voters), isAnswered); 2*len(silent) > len(voters) && layout.GetSiteQuorum() > 0 {
+			fencing.awaitsSiteLease = true
+			fencing.UnfencedConfirmers = append(fencing.UnfencedConfirmers, layout.ListUnfencedConfirmers(voters, isAnswered)...)
+		}
+	}
+	slices.Sort(fencing.UnfencedConfirmers)
+	fencing.UnfencedConfirmers = slices.Compact(fencing.UnfencedConfirmers)
+	return fencing
+}
+
+// lacksConfirmers reports whether the nodes that answered the last survey are too few for the site lease of some range.
+func (c *Coordinator) lacksConfirmers() bool {
+	layout := c.Cluster.BuildSiteLayout()
+	return layout.GetSiteQuorum() > 0 && slices.ContainsFunc(c.lastSurveys, func(s survey) bool {
+		isSilent := func(id topology.NodeID) bool { return !s.isAnswered[id] }
+		return !s.isServing(0) && layout.ListUnfencedConfirmers(c.Cluster.GetVoters(s.rangeID), isSilent) == nil
+	})
+}
+
+// waitForSiteLeases follows the fences, after which no site that has answered extends a site lease.
+func (c *Coordinator) waitForSiteLeases(plans []Plan) error {
+	timing, rangeCount := policy.Timing{Period: c.LeasePeriod}, 0
+	for _, plan := range plans {
+		if plan.awaitsSiteLease {
+			rangeCount++
+			if plan.mayLackLeasePeriod {
+				timing.Period = config.MaxLeasePeriod
+			}
+		}
+	}
+	if rangeCount == 0 {
+		return nil
+	}
+	c.ReportProgress(Progress{"wait for the leases of the unreachable voters", 0, rangeCount})
+	return c.Nodes.Sleep(clock.AddDriftMargin(timing.GetSiteLeaseDuration()))
+}
