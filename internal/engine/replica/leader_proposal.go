@@ -189,7 +189,8 @@ func (v *voter) processProposals() {
 	var offsets policy.CommitOffsets
 	lead, stepWork, isBehindLateRenewal := v.getBatchLead(), 0, false
 	blockProposal := func(p *proposal) {
-		blocked.addProposal(p, e.hasDeadlinePassed(p.acceptDeadline))
+		// An undetected pause of the machine can outlast the deadline of a proposal that waits for its records.
+		blocked.addProposal(p, e.hasDeadlinePassed(p.acceptDeadline) || p.isLoading)
 		isBehindLateRenewal = isBehindLateRenewal || v.isLateRenewal(p)
 	}
 	maxArrivalTime := v.admitLateRenewals()

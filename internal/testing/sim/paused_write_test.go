@@ -1,10 +1,15 @@
 package sim
 
 import (
+	"testing"
 	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
 	"github.com/leasekv/leasekv/internal/testing/model"
 )
 
@@ -13,6 +18,20 @@ var pausedWriteScenarios = []scenario{
 	{"paused-write-is-not-resent", 3, 1, useScheduledWrites, func(s *simulation) { s.runPausedWrite(4, 5*time.Second) }},
 	{"paused-write-outlasts-lease-streams", 3, 1, useScheduledWrites, func(s *simulation) { s.runPausedWrite(4, 15*time.Second) }},
 	{"paused-write-at-leader", 3, 1, useScheduledWrites, func(s *simulation) { s.runPausedWrite(1, 15*time.Second) }},
+	{"paused-write-waits-at-voter", 3, 1, useScheduledWrites, func(s *simulation) {
+		s.hasWrongClocks = true
+		s.crashNode(s.getNode(3)) // Node 1 stays the leader.
+		s.runTemplate(4, "SET key id")
+		s.stallRecordLoads(s.now + 5130*time.Millisecond)
+		write := s.startTemplate(4, "SET key id XX")
+		s.runFor(2 * s.maxLatency)
+		s.pauseMachine(1, 5*time.Second, func() { s.runUntil(func() bool { return write.outcome != pending }) })
+		later := s.startTemplate(1, "SET key id") // It needs no record, so it could overtake the other.
+		s.runFor(answerTimeout)
+		if read := s.runTemplate(2, "GET key"); later.outcome == succeeded {
+			s.requireCurrentValue(read, later)
+		}
+	}},
 	{"paused-write-is-not-forwarded", 3, 1, useNeighborsAndScheduledWrites, func(s *simulation) { s.runPausedForward(100 * time.Millisecond) }},
 }
 
@@ -40,4 +59,20 @@ func (s *simulation) runPausedForward(silenceDuration time.Duration) {
 		return to.id == forwarder && from.id != holder
 	}})
 	s.runPausedWrite(forwarder, 5*time.Second)
+}
+
+func TestWriteIsNotForwardedAfterUndetectedMachinePause(t *testing.T) {
+	chosen := getScenarioSettings(3, 1)
+	useNeighborsAndScheduledWrites(&chosen)
+	lateWriteCount := 0
+	for seed := range uint64(6) {
+		if violation := runScript(seed+1, getTraceOutput(), chosen, func(s *simulation) {
+			s.waitUntilServing()
+			s.runPausedForward(time.Second)
+		}).Violation; violation != nil {
+			require.Equal(t, "wrong-reply", violation.Kind, violation)
+			lateWriteCount++
+		}
+	}
+	assert.Zero(knownissue.ExpectFailure(t, "write-outlives-undetected-pause"), lateWriteCount)
 }
