@@ -33,3 +33,22 @@ Then feed messages pass them, and the acknowledgements stop abruptly. For about 
 
 **Cost.** A read at an excluded node gets a second and a round trip, instead of 3.8 s. With a simulated link of two thirds of the load and an unbounded queue,
 and only keys that are being written, the failed reads of clients that stayed rose from 14% to 81%. The Go client leaves such a node.
+
+## Real processes
+
+Three voters and two edge sites of two nodes ran on four CPUs of a busy machine, with 1,000 writes of 2 KiB a second. One site was slow for 12 s.
+Each cell has three alternating runs. The new build also let only the voters or most sites slow ordinary writes. Write p50 was 501 ms without a fault.
+
+| Fault | Measure | `b1d367f` | With exclusion |
+|---|---|---|---|
+| 400 ms farther | Write p50 elsewhere | 554, 527, 554 | 501, 527, 501 |
+| A link of 1.5 times the load, which then triples | Writes refused elsewhere | 47%, 16%, 47% | 0, 0, 0 |
+| | Failed checks there through the Go client, from 3 s on | 32%, 61%, 22% | 0, 0, 0 |
+| | Failed checks of clients that stay | 20%, 42%, 13% | 68%, 60%, 55% |
+| One CPU with 40 busy loops, and the load triples | Writes refused elsewhere | 43%, 46%, 46% | 0, **71%**, 0 |
+| | Failed checks there through the Go client | 15%, 0, 0 | 0, 0.8%, 0 |
+| | Failed checks of clients that stay | 1%, 0, 0 | 63%, 0, 36% |
+
+**Unexplained.** In the run with 71%, one of the three faults excluded nobody. With admission by one queue, three more CPU runs excluded the site, and still refused 47%, 46% and 0.
+Simulations shared the CPUs during the first two. In the third, the voters' utilization reached 56%, against 38% with the same load and no fault.
+Either other processes overloaded the voters, or a node that catches up costs them that much. Only a quiet machine can tell.
