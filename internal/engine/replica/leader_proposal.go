@@ -40,6 +40,8 @@ type proposal struct {
 	loadedSeals rangelog.Seals
 	recordBytes int64
 	isLoading   bool
+	// evaluationWork is the Outcome.Work of the last evaluation.
+	evaluationWork int
 	// entryExpansionBytes is by how many bytes the entry exceeded the request at its last evaluation.
 	entryExpansionBytes int
 	expansionPriority   policy.ExpansionPriority
@@ -270,6 +272,7 @@ func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time
 	position := v.getNextPosition(batch)
 	now, when := v.applySeals(p, records, e.scheduleWrite(v.leader, request, lead))
 	outcome, when := evaluateScheduled(request, records, now, when, position.Index)
+	p.evaluationWork = outcome.Work
 	v.limitGrowth(request, records, &outcome, &when)
 	if len(outcome.Writes) > 0 {
 		v.recordArrival(p)

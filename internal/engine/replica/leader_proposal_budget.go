@@ -13,7 +13,7 @@ import (
 // its entry, so the leader charges those when it learns their size.
 
 const (
-	// maxStepWork bounds the evaluation in one step of a range, which delays lease renewals. It is in bytes of entries,
+	// maxStepWork bounds the evaluation in one step of a range, which delays lease renewals. It is in bytes of entries and of Outcome.Work,
 	// and each key counts as keyWork.
 	maxStepWork, keyWork = 8 << 20, 1 << 10
 )
@@ -49,7 +49,7 @@ func (v *voter) buildEntry(p *proposal, batch []*rangelog.Entry, lead time.Durat
 		if err != nil {
 			return nil, 0, err
 		}
-		work, p.entryExpansionBytes = len(next.Data)+keyWork*len(p.request.Keys), p.getExpansion(next)
+		work, p.entryExpansionBytes = len(next.Data)+keyWork*len(p.request.Keys)+p.evaluationWork, p.getExpansion(next)
 		p.expansionPriority = policy.GetExpansionPriority(p.entryExpansionBytes, len(next.Writes) > 0, p.request.Priority != command.UnpipelinedPriority)
 		if e.hasCapacityForExpansion(p) {
 			return next, work, nil

@@ -15,6 +15,8 @@ type Outcome struct {
 	Reply []byte
 	// Writes holds the final record of each changed key, with Version zero. It aliases the request and the records.
 	Writes []storage.Write
+	// Work is the CPU time that the sizes of the request and of its reply do not bound, in copied bytes.
+	Work int
 	rangelog.ExpirationEffects
 }
 
@@ -73,6 +75,12 @@ func (r *Request) Evaluate(records []storage.Record, now clock.Interval) Outcome
 // an absent key, which includes a key that the entry itself deletes as expired.
 func (r *Request) EvaluateEntry(records []storage.Record, now clock.Interval, entryIndex uint64) Outcome {
 	e := evaluation{entryIndex: entryIndex, protocol: r.protocol, now: now, states: make([]keyState, len(r.Keys))}
+	outcome := e.evaluateRequest(r, records)
+	outcome.Work = e.work
+	return outcome
+}
+
+func (e *evaluation) evaluateRequest(r *Request, records []storage.Record) Outcome {
 	if !r.IsBlind {
 		if GetValueSize(records) > MaxReplySize {
 			return Outcome{Reply: AppendError(nil, errValuesTooLarge)}

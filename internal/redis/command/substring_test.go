@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 func TestSubstringCommands(t *testing.T) {
@@ -46,6 +48,7 @@ func TestTransactionAboveWorkLimitChangesNothing(t *testing.T) {
 	store := testStore{}
 	require.Equal(t, "-"+errTooMuchWork.Error(), store.execute(t, request, testTime))
 	require.Empty(t, store)
+	require.Equal(t, maxWork+MaxValueSize, request.Evaluate([]storage.Record{{}}, testTime).Work)
 }
 
 func TestNewReadInTransactionNeedsVersion9(t *testing.T) {
