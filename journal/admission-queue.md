@@ -18,14 +18,14 @@ Three alternating runs each, on 7 to 10 CPUs of an otherwise idle machine, with 
 
 | Phase | `b1d367f` | This design |
 |---|---|---|
-| A sole voter restarts into 30,000 writes/s | Under 21,000/s for the first 14 s (two runs; the third timed out) | 30,000/s from the first second; p99 normal after 4 s |
-| One edge site is starved, and the load triples | 55 to 63% refused, p50 1,233 to 1,296 | None refused, p50 554 to 582 against 501 before |
-| Two edge sites are busy, and the load doubles | 34 to 45% refused | None refused, p50 582 to 612 |
-| Large batches beside 4,200 single writes/s | 1 to 3% of writes and freezes refused; freeze p50 747 to 960 | None refused; 319 to 336 against 319 |
-| 20,000 writes/s to one tag | 6 to 8% of the other writes refused, and 13 to 21% of that tag's freezes | None refused; freeze p50 353 to 390 against 319; check p99 12 to 20, against 7 to 12 |
+| A sole voter restarts into 30,000 writes/s, for 40 s | 48 to 51% refused | None refused; p99 normal after 4 to 5 s |
+| One edge site is starved, and the load triples | 55 to 57% refused, p50 1,233 | None refused, p50 527 against 501 before |
+| Its link is slow instead | 46 to 57% refused | The same |
+| Large batches beside 4,200 single writes/s | 2 to 4% of the writes refused; freeze p50 554 to 913; batches at 3,500 to 5,300/s | None refused; 319 to 336 against 319; 3,400 to 4,600/s |
+| 20,000 writes/s to one tag | 5% of the other writes refused, and 11 to 12% of that tag's freezes; check p99 8 to 11 | None refused; freeze p50 353 to 390 against 319; check p99 11 to 26 |
 
-The batches ran at 1,700 writes/s, against 3,400 to 4,600. The likely cause is that delayed reads lowered the bulk rate to its minimum. They now leave it the rate
-of the ordinary writes, as they did before.
+These runs include the exclusion of slow holders. Admission alone also refused nothing beside the starved site, at a p50 of 554 to 582.
+When delayed reads could lower the bulk rate to its minimum, the batches ran at 1,700 to 1,800/s. They now leave it the rate of the ordinary writes.
 
 ## What failed on the way
 

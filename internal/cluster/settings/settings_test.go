@@ -10,6 +10,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 var testTime = time.Unix(1.8e9, 0)
@@ -118,4 +119,13 @@ func FuzzDecode(f *testing.F) {
 			require.NoError(t, err)
 		}
 	})
+}
+
+func TestUrgentKeysNeedClusterVersion9(t *testing.T) {
+	require.Equal(t, []string{}, new(Settings).BuildView(testDefaults).Values[urgentKeysKey])
+	change := Change{Assignments: []string{`visibility.urgent_keys=["*:freeze"]`}}
+	_, err := new(Settings).ApplyChange(change, testDefaults, time.Now())
+	require.ErrorContains(t, err, "run leasekv upgrade finish")
+	changed := applyChange(t, &Settings{ClusterVersion: topology.ClusterVersion9}, change)
+	require.Equal(t, []string{"*:freeze"}, changed.BuildView(testDefaults).Values[urgentKeysKey])
 }

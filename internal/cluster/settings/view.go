@@ -36,7 +36,9 @@ type View struct {
 
 // BuildView returns the answer to GET Path.
 func (s *Settings) BuildView(defaults Defaults) View {
-	return View{s.GetValues(defaults), s.GetLeasePeriods(defaults.LeasePeriod).Max.String(), security.SummarizeUsers(defaults.Users)}
+	values := s.GetValues(defaults)
+	values[urgentKeysKey] = append([]string{}, s.getVisibility(defaults).UrgentKeys...)
+	return View{values, s.GetLeasePeriods(defaults.LeasePeriod).Max.String(), security.SummarizeUsers(defaults.Users)}
 }
 
 // GetValues returns the settings that are in force at a node.
