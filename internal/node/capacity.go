@@ -36,6 +36,7 @@ type capacityMonitor struct {
 	limits              capacity.Limits
 	getStoreUsage       func() capacity.Usage
 	getRangeSizes       func(rangeCount int) []int64
+	reserveCommitSpace  func([]storage.Update)
 	peerConnectionCount atomic.Int64
 	// pendingLogBytes is the size of the current Append, which after a wait has everything that arrived meanwhile.
 	pendingLogBytes  atomic.Int64
@@ -115,6 +116,8 @@ type limitedStore struct {
 }
 
 func (s limitedStore) Apply(updates []storage.Update) error {
+	s.monitor.reserveCommitSpace(updates)
+	defer s.monitor.reserveCommitSpace(nil)
 	isOnlyClearing := len(updates) > 0 && !slices.ContainsFunc(updates, func(update storage.Update) bool { return !update.Clear || len(update.Writes) > 0 })
 	if !isOnlyClearing && s.monitor.waitForCapacity(s.monitor.interruptions, capacity.Disk, capacity.IndexMemory, capacity.FileDescriptors) {
 		return storage.ErrInterrupted
@@ -227,7 +230,11 @@ func describeShortage(rating capacity.Rating) status.Problem {
 		kind, format = status.StoragePaused, "out of %v, and stores no writes: %s"
 	default:
 	}
-	return status.Problem{Kind: kind, Detail: fmt.Sprintf(format, rating.Resource, rating.Resource.GetRemedy())}
+	remedy := rating.Resource.GetRemedy()
+	if rating.MissingSnapshotBytes > 0 {
+		remedy = fmt.Sprintf("a snapshot from recover needs %d MiB more; free or enlarge the disk", (rating.MissingSnapshotBytes-1)>>20+1)
+	}
+	return status.Problem{Kind: kind, Detail: fmt.Sprintf(format, rating.Resource, remedy)}
 }
 
 func (m *capacityMonitor) addToStatus(result *status.Node) {

@@ -14,6 +14,7 @@ import (
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/capacity"
 	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore"
 	"github.com/leasekv/leasekv/internal/storage/memory"
 	"github.com/leasekv/leasekv/internal/storage/storagetest"
 	"github.com/leasekv/leasekv/internal/testing/knownissue"
@@ -24,7 +25,8 @@ func TestWritesWaitWhileDiskIsFull(t *testing.T) {
 		var availableBytes atomic.Int64
 		monitor := &capacityMonitor{
 			limits: capacity.Limits{MemoryBytes: 1 << 30, DiskBytes: 1 << 30, FileCount: 1024}, stopped: make(chan struct{}),
-			getStoreUsage: func() capacity.Usage { return capacity.Usage{AvailableDiskBytes: availableBytes.Load()} },
+			getStoreUsage:      func() capacity.Usage { return capacity.Usage{AvailableDiskBytes: availableBytes.Load()} },
+			reserveCommitSpace: func([]storage.Update) {},
 		}
 		store, log := limitedStore{memory.NewStore(), monitor}, &limitedLog{Log: memory.NewLog(), monitor: monitor}
 		requireWait := func(write func() error, endWait func()) {
@@ -118,4 +120,43 @@ func TestPausedLogTakesTheEntriesQueuedBeforeItsPause(t *testing.T) {
 		delay = time.Since(startedAt)
 	})
 	assert.Zero(knownissue.ExpectFailure(t, "paused-voter-blocks-recovery"), delay, "the answers to recovery queries wait behind this append")
+}
+
+func TestStagedSnapshotWaitsForSpaceOfItsCommit(t *testing.T) {
+	fileSystem := storagetest.NewFileSystem()
+	fileSystem.AvailableBytes = 18 << 20 // The node pauses below 16 MiB.
+	store, err := logstore.Open("/store", logstore.Options{CacheBytes: 1 << 20, FileSystem: fileSystem})
+	require.NoError(t, err)
+	defer store.Close()
+	var freedBytes atomic.Int64
+	monitor := &capacityMonitor{
+		limits: capacity.Limits{MemoryBytes: 256 << 20, DiskBytes: 1 << 30, FileCount: 1024}, reserveCommitSpace: store.ReserveCommitSpace,
+		getStoreUsage: func() capacity.Usage {
+			usage := store.GetUsage()
+			usage.AvailableDiskBytes += freedBytes.Load()
+			return usage
+		},
+		interruptions: make(chan struct{}, 1),
+	}
+	limited := limitedStore{store, monitor}
+	for key := range byte(9) {
+		write := storage.Write{Key: []byte{key}, Record: storage.Record{Version: 1, Value: make([]byte, 512<<10), Exists: true}}
+		require.NoError(t, limited.Apply([]storage.Update{{IsStaged: true, Writes: []storage.Write{write}, Metadata: []byte("incomplete")}}))
+	}
+	results := make(chan error)
+	commitSnapshot := func() {
+		results <- limited.Apply([]storage.Update{{IsStaged: true, Applied: storage.Position{Term: 1, Index: 1}, Metadata: []byte("complete")}})
+	}
+	go commitSnapshot()
+	require.Eventually(t, monitor.isPaused, 10*time.Second, time.Millisecond)
+	require.Contains(t, describeShortage(monitor.limits.RateUsage(monitor.measureUsage())).Detail, "needs 3 MiB more")
+	monitor.interruptions <- struct{}{}
+	require.ErrorIs(t, <-results, storage.ErrInterrupted)
+	require.Zero(t, store.CountKeys(0))
+	require.False(t, monitor.isPaused())
+
+	freedBytes.Store(3 << 20)
+	go commitSnapshot()
+	require.NoError(t, <-results)
+	require.EqualValues(t, 9, store.CountKeys(0))
 }

@@ -50,7 +50,7 @@ func (s *server) openStore() (func() error, error) {
 	s.adminRoutes = append(s.adminRoutes, newRecordsRoute(store, path), s.newRangeSizesRoute())
 	s.store, s.capacity.getStoreUsage, s.capacity.stopped = store, store.GetUsage, make(chan struct{})
 	s.capacity.getRangeSizes, s.capacity.interruptions = store.GetRangeSizes, make(chan struct{}, 1)
-	s.repairer = store
+	s.repairer, s.capacity.reserveCommitSpace = store, store.ReserveCommitSpace
 	closed := make(chan struct{})
 	go func() {
 		select {

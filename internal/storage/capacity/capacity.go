@@ -92,7 +92,9 @@ type Usage struct {
 	// StoreBytes is the size of the store, which overwrites alone can raise to ProjectedStoreBytes.
 	StoreBytes, ProjectedStoreBytes int64
 	AvailableDiskBytes              int64
-	FileCount                       int64 // Without client connections.
+	// ReservedDiskBytes is what the commit of a staged snapshot has yet to write. It may exceed AvailableDiskBytes.
+	ReservedDiskBytes int64
+	FileCount         int64 // Without client connections.
 	// CacheBytes and CacheMissCount describe the record cache, which is not rated.
 	CacheBytes     int64
 	CacheMissCount uint64
@@ -103,9 +105,11 @@ type Rating struct {
 	// A resource is exhausted at a ratio of 1.
 	DiskRatio, IndexRatio, FileRatio float64
 	// Resource has the highest Level. It is None if that is Sufficient.
-	Resource    Resource
-	Level       Level
-	isNearPause bool
+	Resource Resource
+	Level    Level
+	// MissingSnapshotBytes is the further disk space that Usage.ReservedDiskBytes requires.
+	MissingSnapshotBytes int64
+	isNearPause          bool
 }
 
 // RateUsage compares usage with the limits.
@@ -116,11 +120,15 @@ func (l Limits) RateUsage(usage Usage) Rating {
 		IndexRatio: float64(usage.IndexBytes) / float64(l.GetIndexBytes()),
 		FileRatio:  criticalFileRatio * float64(usage.FileCount) / float64(l.GetInternalFileCount()),
 	}
-	rating.addResource(Disk, rating.DiskRatio, usage.AvailableDiskBytes < reserveBytes/8)
+	unreservedBytes := usage.AvailableDiskBytes - usage.ReservedDiskBytes
+	rating.addResource(Disk, rating.DiskRatio, unreservedBytes < reserveBytes/8)
+	if usage.ReservedDiskBytes > 0 {
+		rating.MissingSnapshotBytes = max(reserveBytes/8-unreservedBytes, 0)
+	}
 	// After memory_limit was lowered, the node must still store the deletes that make the index fit.
 	rating.addResource(IndexMemory, rating.IndexRatio, rating.IndexRatio >= criticalIndexRatio && usage.IndexBytes > usage.InitialIndexBytes*21/20)
 	rating.addResource(FileDescriptors, rating.FileRatio, rating.FileRatio >= criticalFileRatio)
-	rating.isNearPause = usage.AvailableDiskBytes < reserveBytes/4 || rating.IndexRatio >= (1+criticalIndexRatio)/2 || rating.FileRatio >= (1+criticalFileRatio)/2
+	rating.isNearPause = unreservedBytes < reserveBytes/4 || rating.IndexRatio >= (1+criticalIndexRatio)/2 || rating.FileRatio >= (1+criticalFileRatio)/2
 	return rating
 }
 

@@ -6,5 +6,5 @@ const spareRatio = 0.6
 // GetSpareDiskBytes returns the size by which dispensable files may grow. It is negative if they have to shrink.
 func (l Limits) GetSpareDiskBytes(usage Usage) int64 {
 	requiredBytes := int64(float64(usage.ProjectedStoreBytes+l.GetDiskReserveBytes()) / spareRatio)
-	return min(usage.StoreBytes, usage.ProjectedStoreBytes) + usage.AvailableDiskBytes - requiredBytes
+	return min(usage.StoreBytes, usage.ProjectedStoreBytes) + usage.AvailableDiskBytes - usage.ReservedDiskBytes - requiredBytes
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"syscall"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
@@ -14,7 +15,8 @@ import (
 )
 
 // A staging file has an owner record and then the staged updates of one range, encoded as in the log. It is a redo log: it is
-// durable before its first update is applied, and is removed only after its last one is durable.
+// durable before its first update is applied, and is removed only after its last one is durable. Meanwhile it grows by sync marks,
+// each with the offset up to which its updates are durable in the store. A redo starts there, and so needs no space for a further copy.
 const stagingSuffix = ".staged"
 
 type stagingFile struct {
@@ -28,6 +30,24 @@ func (s *Store) getStagingPath(rangeID topology.RangeID) string {
 }
 
 func affectsStaging(update storage.Update) bool { return update.IsStaged || update.DiscardsStaged }
+
+// ReserveCommitSpace sets Usage.ReservedDiskBytes to what an Apply of updates writes for the staging files that it commits.
+// The caller then waits for that space, because a commit cannot be abandoned. It must not run concurrently with Apply.
+func (s *Store) ReserveCommitSpace(updates []storage.Update) {
+	var reservedBytes int64
+	for index := range updates {
+		if update := &updates[index]; update.IsStaged && update.Applied != (storage.Position{}) {
+			if reservedBytes == 0 {
+				batchBytes, _ := validateSizes(updates) // Apply reports the error.
+				reservedBytes = 2 * batchBytes
+			}
+			if file := s.stagingFiles[update.Range]; file != nil {
+				reservedBytes += file.size
+			}
+		}
+	}
+	s.reservedBytes.Store(reservedBytes)
+}
 
 // stageUpdate is Apply for one valid update.
 func (s *Store) stageUpdate(update storage.Update) error {
@@ -74,13 +94,11 @@ func (s *Store) commitStagingFile(rangeID topology.RangeID) error {
 	if err := errors.Join(file.SyncData(), s.fileSystem.SyncDirectory(s.directory)); err != nil {
 		return err
 	}
-	if err := s.visitStagedUpdates(file, func(storage.Update) error { return nil }); err != nil {
+	progress, err := s.readStagingProgress(file)
+	if err != nil {
 		return fmt.Errorf("%s: %w", s.getStagingPath(rangeID), err)
 	}
-	if err := s.visitStagedUpdates(file, func(update storage.Update) error { return s.applyPaced(update) }); err != nil {
-		return err
-	}
-	if err := s.Sync(); err != nil {
+	if err := s.applyStagedUpdates(file, progress, s.applyPaced); err != nil {
 		return err
 	}
 	return errors.Join(s.removeStagingFile(rangeID), s.fileSystem.SyncDirectory(s.directory))
@@ -98,25 +116,73 @@ func (s *Store) removeStagingFile(rangeID topology.RangeID) error {
 // errUnusableStagingFile does not wrap storage.ErrCorrupt, because the rest of the store is intact.
 var errUnusableStagingFile = errors.New("the staging file is incomplete, damaged or obsolete")
 
-// visitStagedUpdates returns nil only if visit has accepted every update, up to the one with Applied.
-func (s *Store) visitStagedUpdates(file disk.File, visit func(storage.Update) error) error {
+// stagingProgress describes a complete staging file.
+type stagingProgress struct {
+	firstUpdate storage.Update
+	// The updates before appliedOffset are durable in the store. The valid sync marks lie between the other two offsets.
+	appliedOffset, updatesEndOffset, marksEndOffset int64
+}
+
+// readStagingProgress validates every update of the file, up to the one with Applied.
+func (s *Store) readStagingProgress(file disk.File) (progress stagingProgress, _ error) {
 	reader := &record.Reader{File: file}
 	owner, err := reader.ReadRecord()
 	if err == nil && (!owner.IsOwner() || storage.DecodeOwner(owner.GetBody()).InstanceID != s.getInstanceID()) {
-		return errUnusableStagingFile
+		return progress, errUnusableStagingFile
 	}
-	for update := (storage.Update{}); err == nil && update.Applied == (storage.Position{}); {
-		if update, err = reader.ReadUpdate(); err != nil {
-			break
-		}
-		if err := visit(update); err != nil {
-			return err
-		}
+	appliedOffset := uint64(reader.Offset)
+	if err == nil {
+		progress.firstUpdate, err = reader.ReadUpdate()
+	}
+	for update := progress.firstUpdate; err == nil && update.Applied == (storage.Position{}); {
+		update, err = reader.ReadUpdate()
 	}
 	if errors.Is(err, storage.ErrCorrupt) {
-		return errUnusableStagingFile
+		return progress, errUnusableStagingFile
 	}
-	return err
+	for progress.updatesEndOffset = reader.Offset; err == nil; {
+		progress.appliedOffset, progress.marksEndOffset = int64(appliedOffset), reader.Offset
+		var mark record.Record
+		if mark, err = reader.ReadRecord(); err == nil {
+			err = mark.DecodeIntegers(record.SyncMarkKind, &appliedOffset)
+		}
+	}
+	if errors.Is(err, storage.ErrCorrupt) { // The end of the file, or a torn mark.
+		err = nil
+	}
+	return progress, err
+}
+
+// applyStagedUpdates makes the updates from progress.appliedOffset on durable.
+func (s *Store) applyStagedUpdates(file disk.File, progress stagingProgress, applyUpdates func(...storage.Update) error) error {
+	// A crash leaves about this much garbage, a quarter of the space at which the node pauses.
+	markIntervalBytes := s.options.DiskReserveBytes / 32
+	for reader := (&record.Reader{File: file, Offset: progress.appliedOffset}); reader.Offset < progress.updatesEndOffset; {
+		offset := reader.Offset
+		if offset-progress.appliedOffset > markIntervalBytes {
+			if err := s.appendStagingMark(file, &progress, offset); err != nil {
+				return err
+			}
+		}
+		update, err := reader.ReadUpdate()
+		if err == nil {
+			err = applyUpdates(update)
+		}
+		if err != nil {
+			return err
+		}
+		s.reservedBytes.Store(max(s.reservedBytes.Load()-(reader.Offset-offset), 0))
+	}
+	return s.Sync()
+}
+
+func (s *Store) appendStagingMark(file disk.File, progress *stagingProgress, appliedOffset int64) error {
+	if err := s.Sync(); err != nil {
+		return err
+	}
+	byteCount, err := file.WriteAt(record.AppendIntegerRecord(nil, record.SyncMarkKind, uint64(appliedOffset)), progress.marksEndOffset)
+	progress.appliedOffset, progress.marksEndOffset = appliedOffset, progress.marksEndOffset+int64(byteCount)
+	return errors.Join(err, file.SyncData())
 }
 
 // recoverStagingFiles finishes the commit that a crash has interrupted, and removes the staging files among names.
@@ -125,7 +191,7 @@ func (s *Store) recoverStagingFiles(names []string) error {
 		if !strings.HasSuffix(name, stagingSuffix) {
 			continue
 		}
-		if err := s.redoStagingFile(name); err != nil {
+		if err := s.redoStagingFile(name); err != nil && !errors.Is(err, errUnusableStagingFile) {
 			return fmt.Errorf("apply %s: %w", name, err)
 		}
 		if err := errors.Join(s.fileSystem.Remove(s.getPath(name)), s.fileSystem.SyncDirectory(s.directory)); err != nil {
@@ -143,20 +209,23 @@ func (s *Store) redoStagingFile(name string) error {
 		return err
 	}
 	defer file.Close()
+	progress, err := s.readStagingProgress(file)
+	if err != nil {
+		return err
+	}
 	states, err := s.LoadRanges()
 	if err != nil {
 		return err
 	}
-	var isInterrupted bool
-	err = s.visitStagedUpdates(file, func(update storage.Update) error {
-		if isInterrupted = isInterrupted || bytes.Equal(states[update.Range].Metadata, update.Metadata); !isInterrupted {
-			return errUnusableStagingFile
-		}
-		_, err := s.appendUpdates([]storage.Update{update}) // No worker runs yet, so a delay would not help.
+	if !bytes.Equal(states[progress.firstUpdate.Range].Metadata, progress.firstUpdate.Metadata) {
+		return s.Sync()
+	}
+	// The commit had this space, so another process has taken it.
+	if missingBytes := progress.updatesEndOffset - progress.appliedOffset - s.refreshAvailableBytes(); missingBytes > 0 {
+		return fmt.Errorf("the rest of the snapshot needs at least %d more bytes of disk space: %w", missingBytes, syscall.ENOSPC)
+	}
+	return s.applyStagedUpdates(file, progress, func(updates ...storage.Update) error {
+		_, err := s.appendUpdates(updates) // No worker runs yet, so a delay would not help.
 		return err
 	})
-	if err != nil && !errors.Is(err, errUnusableStagingFile) {
-		return err
-	}
-	return s.Sync()
 }

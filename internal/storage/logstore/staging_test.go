@@ -8,14 +8,12 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
 	"github.com/leasekv/leasekv/internal/storage/memory"
 	"github.com/leasekv/leasekv/internal/storage/storagetest"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 var previousCopy = []storage.Update{{
@@ -132,48 +130,53 @@ func TestDamagedStagingFileLeavesPreviousCopy(t *testing.T) {
 	require.Equal(t, buildExpectedCopy(t), readStoredCopy(t, h.store))
 }
 
-// limitDiskSize fails every write while the store's files have over maxBytes.
-func limitDiskSize(fileSystem *storagetest.FileSystem, maxBytes int) {
-	fileSystem.BeforeChange = func(operation, _ string) error {
-		if operation != "write" {
-			return nil
-		}
-		names, err := fileSystem.ListDirectory(testDirectory)
-		usedBytes := 0
-		for _, name := range names {
-			content, readErr := disk.ReadFile(fileSystem, path.Join(testDirectory, name))
-			usedBytes, err = usedBytes+len(content), errors.Join(err, readErr)
-		}
-		if err == nil && usedBytes > maxBytes {
-			return syscall.ENOSPC
-		}
-		return err
+func getUsedBytes(t *testing.T, fileSystem *storagetest.FileSystem) (usedBytes int64) {
+	names, err := fileSystem.ListDirectory(testDirectory)
+	require.NoError(t, err)
+	for _, name := range names {
+		content, err := disk.ReadFile(fileSystem, path.Join(testDirectory, name))
+		require.NoError(t, err)
+		usedBytes += int64(len(content))
 	}
+	return usedBytes
 }
 
-func TestSnapshotNeedsDiskSpaceForOneCopy(t *testing.T) {
-	const chunkCount, chunkBytes = 10, 64 << 10
-	for _, isStaged := range []bool{false, true} {
-		h, snapshot := newHarness(t, true), make([]storage.Update, chunkCount)
-		for index := range snapshot {
-			snapshot[index] = storage.Update{IsStaged: isStaged, Writes: buildWrites(index, 1, storage.Record{Version: 5, Value: make([]byte, chunkBytes), Exists: true})}
+func TestInterruptedCommitNeedsOnlyItsReservedSpace(t *testing.T) {
+	const chunkCount, chunkBytes = 10, 32 << 10
+	h, snapshot := newHarness(t, true), make([]storage.Update, chunkCount)
+	for index := range snapshot {
+		snapshot[index] = storage.Update{IsStaged: true, Writes: buildWrites(index, 1, storage.Record{Version: 5, Value: make([]byte, chunkBytes), Exists: true})}
+	}
+	first, last := &snapshot[0], &snapshot[chunkCount-1]
+	first.Metadata, last.Metadata, last.Applied = []byte("incomplete"), []byte("new"), storage.Position{Term: 2, Index: 9}
+	require.NoError(t, errors.Join(h.store.Apply(previousCopy), h.store.Sync(), h.store.Apply(snapshot[:chunkCount-1])))
+	h.store.ReserveCommitSpace(snapshot[chunkCount-1:])
+	// A redo repeats one chunk, and the other covers the headers of the segments.
+	diskBytes := getUsedBytes(t, h.fileSystem) + h.store.GetUsage().ReservedDiskBytes + 2*chunkBytes
+	var crashes []*storagetest.FileSystem
+	h.fileSystem.BeforeChange = func(string, string) error {
+		crashes = append(crashes, h.fileSystem.Clone())
+		return nil
+	}
+	require.NoError(t, h.store.Apply(snapshot[chunkCount-1:]))
+	h.fileSystem.BeforeChange = nil
+	expected := []storedCopy{buildExpectedCopy(t), buildExpectedCopy(t, snapshot...)}
+
+	filled := crashes[len(crashes)/2]
+	filled.AvailableBytes = 0
+	_, err := openTestStore(filled, true)
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.ErrorContains(t, err, "more bytes of disk space")
+
+	for _, crashed := range crashes {
+		crashed.AvailableBytes = diskBytes - getUsedBytes(t, crashed)
+		crashed.BeforeChange = func(string, string) error {
+			require.LessOrEqual(t, getUsedBytes(t, crashed.Clone()), diskBytes)
+			return nil
 		}
-		first, last := &snapshot[0], &snapshot[chunkCount-1]
-		first.Metadata, last.Metadata, last.Applied = []byte("incomplete"), []byte("new"), storage.Position{Term: 2, Index: 9}
-		require.NoError(t, errors.Join(h.store.Apply(previousCopy), h.store.Sync()))
-		limitDiskSize(h.fileSystem, chunkCount*chunkBytes*3/2)
-		if err := errors.Join(h.store.Apply(snapshot), h.store.Close()); isStaged {
-			assert.NoError(knownissue.ExpectFailure(t, "staged-snapshot-fills-disk"), err)
-		} else {
-			require.NoError(t, err)
-		}
-		// A start on the full disk must not give up the copy.
-		if store, err := openTestStore(h.fileSystem, true); !errors.Is(err, syscall.ENOSPC) {
-			require.NoError(t, err)
-			require.NoError(t, store.Close())
-		}
-		h.fileSystem.BeforeChange = nil
-		h.openStore()
-		require.Equal(t, buildExpectedCopy(t, snapshot...), readStoredCopy(t, h.store))
+		store, err := openTestStore(crashed, true)
+		require.NoError(t, err)
+		require.Contains(t, expected, readStoredCopy(t, store))
+		require.NoError(t, store.Close())
 	}
 }

@@ -104,6 +104,7 @@ type Store struct {
 	// backlogBytes of the log have not been handed to the disk.
 	backlogBytes   atomic.Int64
 	availableBytes atomic.Int64 // Of the file system.
+	reservedBytes  atomic.Int64 // What the commits of the current Apply have yet to write.
 
 	indexStepCount int64                             // The steps of SharedBytes that the index has. Only Open and Apply use it.
 	stagingFiles   map[topology.RangeID]*stagingFile // Only Apply and Close use it.

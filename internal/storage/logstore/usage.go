@@ -22,6 +22,7 @@ func (s *Store) GetUsage() capacity.Usage {
 		s.writeMutex.Unlock()
 	}
 	s.usage.AvailableDiskBytes, s.usage.CacheBytes, s.usage.CacheMissCount = availableBytes, int64(s.cache.GetUsableBytes()), s.cache.GetMissCount()
+	s.usage.ReservedDiskBytes = s.reservedBytes.Load()
 	return s.usage
 }
 
@@ -35,7 +36,12 @@ func (s *Store) refreshAvailableBytes() int64 {
 
 // hasSpace reports whether background work may write requiredBytes. Otherwise it waits, since a failed write ends the store.
 func (s *Store) hasSpace(requiredBytes int64) bool {
-	return s.refreshAvailableBytes() > requiredBytes+s.options.DiskReserveBytes/16
+	spareBytes := s.refreshAvailableBytes() - s.options.DiskReserveBytes/16
+	// A commit whose reservation does not fit has not begun, and garbage collection may free its space.
+	if reservedBytes := s.reservedBytes.Load(); reservedBytes < spareBytes {
+		spareBytes -= reservedBytes
+	}
+	return spareBytes > requiredBytes
 }
 
 // divideSharedMemory moves SharedBytes from the cache to the index, one step ahead of its growth, and never back.
