@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/core/consensus"
+	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/storage"
 )
@@ -112,4 +113,22 @@ func TestVoterThatLostItsStoreTakesBoundedAppends(t *testing.T) {
 
 func TestVoterThatRestartsDuringSnapshotAcknowledgesNoEntry(t *testing.T) {
 	requireNoAppendsWithoutCopy(t, 2)
+}
+
+// The store overwrites the keys once it has the last chunk. An installation that is then cancelled must not leave them as the previous copy.
+func TestLastStagedChunkInvalidatesCopy(t *testing.T) {
+	for _, isDelta := range []bool{false, true} {
+		r := newTestCluster(t).nodes[testVoterCount].getReplica()
+		source, previous := r.follower.source, r.state.Visible
+		position := storage.Position{Term: previous.Term, Index: previous.Index + 10}
+		install := &snapshotInstall{replica: r, position: position, metadata: r.buildMetadata(), isDelta: isDelta, isStaged: true}
+		r.follower.install, source.holderStream.install = install, install
+		for _, isLast := range []bool{false, true} {
+			chunk := &message.SnapshotChunk{Token: source.holderStream.state.GetToken(), Sequence: source.holderStream.snapshotSequence + 1, IsLast: isLast}
+			r.engine.Receive(source.id, transport.SnapshotChannel, chunk.AppendTo(nil, r.id))
+			require.Equal(t, isLast, install.isComplete)
+			hasExactCopy := r.state.IsLoaded && !previous.IsBefore(r.state.ConsistentFrom)
+			require.Equal(t, !isLast, hasExactCopy, "isDelta %v, isLast %v", isDelta, isLast)
+		}
+	}
 }
