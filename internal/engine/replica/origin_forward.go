@@ -125,7 +125,8 @@ func (e *Engine) receiveRequestRecords(from *peer, d *message.Decoder) {
 		switch d.Kind {
 		case message.ProposalKind:
 			received := d.ReadProposal()
-			if request := e.decodeRequest(d, received.Payload, received.Priority); d.IsValid() {
+			// A copy whose deadline is unknown counts as lost, and so is resent. The leader would refuse it as overdue, and let the origin's next write overtake it.
+			if request := e.decodeRequest(d, received.Payload, received.Priority); d.IsValid() && !e.isReferenceObsolete(received.Deadline) {
 				e.getReplica(d.Range).receiveProposal(&proposal{
 					Proposal: received, request: request, startedAt: e.clock.now.Add(-received.Age), receivedAt: e.clock.now, acceptDeadline: e.decodeDeadline(received.Deadline),
 				})

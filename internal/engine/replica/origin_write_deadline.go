@@ -67,15 +67,21 @@ func (e *Engine) encodeDeadline(target *peer, deadline clock.Instant) message.De
 	}
 }
 
-// decodeDeadline takes a deadline as past if its reference precedes a resume, since the running time omits the suspend.
+// isReferenceObsolete reports whether the deadline refers to another process, or to a time before a resume, since the running time omits the suspend.
+func (e *Engine) isReferenceObsolete(encoded message.Deadline) bool {
+	referenceAt := encoded.ReferenceAt.Add(e.clock.pause.suspendedTime)
+	return encoded.ReferenceAt != 0 && (encoded.Process != e.processID || referenceAt <= e.clock.reading.ResumedAt)
+}
+
+// decodeDeadline takes a deadline as past if its reference is obsolete.
 func (e *Engine) decodeDeadline(encoded message.Deadline) clock.Instant {
-	switch referenceAt := encoded.ReferenceAt.Add(e.clock.pause.suspendedTime); {
+	switch {
 	case encoded.ReferenceAt == 0:
 		return 0
-	case encoded.Process != e.processID || referenceAt <= e.clock.reading.ResumedAt:
+	case e.isReferenceObsolete(encoded):
 		return e.clock.now
 	default:
-		return referenceAt.Add(encoded.Duration)
+		return encoded.ReferenceAt.Add(e.clock.pause.suspendedTime + encoded.Duration)
 	}
 }
 

@@ -18,6 +18,32 @@ var writeOrderScenarios = []scenario{
 		s.stallMessages(longDelay, nodeIDs{4}, allNodes, transport.RequestChannel)
 		s.overwriteUncertainWrite(s.startWrite(4, 0), 2)
 	}},
+	{"restarted-leader-relays-without-clock-reference", 3, 1, nil, func(s *simulation) {
+		// Node 1 copies writes to a candidate, before and after it can convert their deadlines to that node's clock.
+		s.crashNode(s.getNode(1))
+		s.dropMessages(nodeIDs{1}, nodeIDs{2, 3}, transport.LeaseChannel)
+		s.startNode(s.getNode(1))
+		term := s.getStoredTerm(2)
+		s.runUntil(func() bool { return max(s.getStoredTerm(2), s.getStoredTerm(3)) > term })
+		s.stallMessages(s.leasePeriod/5, nodeIDs{1, 2, 3}, nodeIDs{2, 3}, transport.RaftChannel) // The votes.
+		first := s.startWrite(4, 0)
+		s.runFor(s.leasePeriod / 40)
+		s.healLinks()
+		s.runFor(s.leasePeriod / 10)
+		second := s.startWrite(4, 0)
+		s.requireSuccess(first)
+		s.requireSuccess(second)
+	}},
+	{"proposal-reaches-resumed-leader", 1, 1, nil, func(s *simulation) {
+		s.stallMessages(100*time.Millisecond, nodeIDs{2}, nodeIDs{1}, transport.RequestChannel)
+		first := s.startWrite(2, 0)
+		s.runFor(20 * time.Millisecond)
+		s.suspendProcess(s.getNode(1).process, 50*time.Millisecond, 0)
+		s.runFor(150 * time.Millisecond)
+		second := s.startWrite(2, 0)
+		s.requireSuccess(first)
+		s.requireSuccess(second)
+	}},
 	{"proposal-waits-for-paused-leader", 1, 2, nil, func(s *simulation) {
 		// The leader's clock without its suspends has not reached the deadline.
 		s.stallMessages(6*time.Second, nodeIDs{2}, allNodes, transport.RequestChannel)
