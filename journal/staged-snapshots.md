@@ -41,4 +41,21 @@ The scenarios `source-of-*` cover three and five voters with deltas and whole sn
 **Cost,** not measured. A snapshot of one chunk is one atomic update, and costs nothing. A larger one is written twice, needs free space for both, and takes about five syncs, during which the shard applies no other update.
 
 With one range, a delta of 100 MB and 150 MiB free, both acceptors filled their disks and could not restart. After space was freed, a second `recover` kept all 200 freezes. `b1d367f` recovered at once,
-and so did the same data in 64 ranges (one run each). Deleting the file at such a start would give up the copy, so `staged-snapshot-fills-disk` stays open.
+and so did the same data in 64 ranges (one run each). Deleting the file at such a start would give up the copy.
+
+## Disk space
+
+That failure had two causes. The pause was checked once for each `Apply`, but the last chunk writes the whole file again. And a redo began at the first update, so it needed a third copy.
+
+| Option | Verdict |
+|---|---|
+| Install in place if the disk is short | It gives up the copy, which staging exists to prevent |
+| Punch holes into the applied part of the file | It would need only one copy, but an earlier release could not redo such a file, and not every file system supports it. Not built |
+| Let the redo skip the writes that the store has | Equal keys do not show whether the `Clear` was applied |
+| **Reserve the commit's space, and mark its progress** | Chosen |
+
+The last chunk now waits until the file's size is available above the threshold of the pause. The node is `storage_paused` meanwhile and names the missing MiB, and a restart finds the previous copy.
+During the commit the rest stays reserved, so the Raft log and garbage collection do not take it. After each 32nd of the disk reserve (4 to 32 MiB) the store syncs, and appends the offset to the file.
+A redo starts at the last such mark. If another process has filled the disk, it writes nothing and names the missing bytes.
+
+The marks cost about three syncs each, not measured. Recovery still needs space for two copies of the snapshot, where `b1d367f` needed one.

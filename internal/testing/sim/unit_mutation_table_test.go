@@ -5,6 +5,9 @@ var unitMutations = map[string][]mutation{
 	"TestEachLogBatchReportsItsOwnGrantAges": {
 		{"r3-ages-of-earlier-batch", "engine/replica/lease_release.go", "p.grantAgesBatch != e.logWriter.GetFinishedBatchCount() || ", ""},
 	},
+	"TestLastStagedChunkInvalidatesCopy": {
+		{"r7-staged-snapshot-keeps-copy-valid", "engine/replica/snapshot_install.go", "if install.isStaged && isLast {", "if false {"},
+	},
 	"TestLeaseExpiry": {
 		{"r2-no-pause-margin", "core/lease/holder.go", " - g.pauseMargin", ""},
 	},
