@@ -21,15 +21,13 @@ var writeOrderScenarios = []scenario{
 	{"restarted-leader-relays-without-clock-reference", 3, 1, nil, func(s *simulation) {
 		// Node 1 copies writes to a candidate, before and after it can convert their deadlines to that node's clock.
 		s.crashNode(s.getNode(1))
-		s.dropMessages(nodeIDs{1}, nodeIDs{2, 3}, transport.LeaseChannel)
+		s.stallMessages(100*time.Millisecond, nodeIDs{2, 3}, nodeIDs{1}, transport.LeaseChannel)
 		s.startNode(s.getNode(1))
 		term := s.getStoredTerm(2)
 		s.runUntil(func() bool { return max(s.getStoredTerm(2), s.getStoredTerm(3)) > term })
-		s.stallMessages(s.leasePeriod/5, nodeIDs{1, 2, 3}, nodeIDs{2, 3}, transport.RaftChannel) // The votes.
+		s.stallMessages(120*time.Millisecond, nodeIDs{1, 2, 3}, nodeIDs{2, 3}, transport.RaftChannel) // The votes.
 		first := s.startWrite(4, 0)
-		s.runFor(s.leasePeriod / 40)
-		s.healLinks()
-		s.runFor(s.leasePeriod / 10)
+		s.runFor(100 * time.Millisecond)
 		second := s.startWrite(4, 0)
 		s.requireSuccess(first)
 		s.requireSuccess(second)
