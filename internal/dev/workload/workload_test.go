@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net"
 	"path/filepath"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/dev/devcluster"
 
 	"golang.org/x/sync/errgroup"
 
@@ -195,14 +197,12 @@ func TestRunEndsOnCancellation(t *testing.T) {
 func measureShares(t *testing.T, cluster *fakeCluster, options Options) []*Result {
 	var shares []Options
 	for index, site := range cluster.sites {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		// An outgoing connection could take an ephemeral port before Measure listens on it.
+		port, err := devcluster.FindFreeBasePort(1)
 		if err != nil {
 			t.Fatal(err)
 		}
-		options.Sites[index].ProbeAddress = listener.Addr().String()
-		if err := listener.Close(); err != nil {
-			t.Fatal(err)
-		}
+		options.Sites[index].ProbeAddress = fmt.Sprint("127.0.0.1:", port)
 		for _, node := range site.Nodes {
 			options.Share = &Share{NodeName: node.Name}
 			if err := Load(t.Context(), options); err != nil {
