@@ -3,6 +3,7 @@ package proxy
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -40,6 +41,7 @@ type request struct {
 	startedAt      time.Time
 	timeout        time.Duration
 	clientDeadline time.Duration // That of clientState when the command was read.
+	bulkEntry      bulkEntry
 }
 
 type slotState struct {
@@ -69,6 +71,7 @@ type ordering struct {
 	receivedAt     time.Time
 	arrivals       *resp.ArrivalTracker
 	bulkWindow     bulkWindow
+	bulkQueues     bulkQueues
 	lastKeyRequest request // Until its reply is sent.
 }
 
@@ -164,6 +167,9 @@ func (s *session) submitRequest(r request, required *link) {
 	} else if r.isLateWrite() {
 		s.arrivals.RecordExpiry()
 	}
+	if s.isBulkMode() && s.slots[r.slot].link != nil {
+		r.bulkEntry = s.bulkQueues.addRequest(r)
+	}
 	if isRead && s.slots[r.slot].link == nil {
 		s.addToBatch(r)
 	} else {
@@ -248,14 +254,24 @@ func collectWrittenArguments(attempts []*attempt) map[string]bool {
 
 // listArguments returns the arguments of encoded commands, without the commands' names.
 func listArguments(payload []byte) (listed []string) {
-	var parser protocol.Parser
-	for size := 1; size > 0 && len(payload) > 0; payload = payload[size:] {
-		var arguments [][]byte
-		size, _ = parser.ParseCommand(payload) // The proxy has parsed these commands before.
-		arguments = parser.Arguments
-		for _, argument := range arguments[min(len(arguments), 1):] {
+	for arguments := range iterateCommands(payload) {
+		for _, argument := range arguments[1:] {
 			listed = append(listed, string(argument))
 		}
 	}
 	return listed
+}
+
+// iterateCommands yields the arguments of each command that the proxy has encoded. They are valid for one iteration.
+func iterateCommands(payload []byte) iter.Seq[[][]byte] {
+	return func(yield func([][]byte) bool) {
+		var parser protocol.Parser
+		for unparsed := payload; len(unparsed) > 0; {
+			size, _ := parser.ParseCommand(unparsed) // The proxy has parsed these commands before.
+			if size == 0 || !yield(parser.Arguments) {
+				return
+			}
+			unparsed = unparsed[size:]
+		}
+	}
 }

@@ -173,7 +173,8 @@ func (s *session) executeCommands(parser *protocol.Parser, input []byte) (unpars
 		}
 		if input = input[size:]; len(arguments) > 0 {
 			if s.waitUntil(func() bool {
-				return len(s.calls.elements) < maxPipelineDepth && s.getMemorySize() < s.getMemoryLimit() && s.bulkWindow.hasCapacity()
+				return len(s.calls.elements) < maxPipelineDepth && s.getMemorySize() < s.getMemoryLimit() &&
+					s.bulkWindow.hasCapacity() && s.bulkQueues.hasCapacity()
 			}) {
 				s.receivedAt = time.Now()
 			}
@@ -258,6 +259,7 @@ func (s *session) answerRequest(r request, reply []byte) {
 	if r.isWrite && s.isBulkMode() {
 		s.bulkWindow.removeWrite(r)
 	}
+	s.bulkQueues.removeRequest(r)
 	r.call.replies[r.index] = reply
 	r.call.unansweredCount--
 	r.call.memorySize += len(reply)
