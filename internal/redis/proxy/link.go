@@ -27,6 +27,8 @@ type link struct {
 	// owner is nil while the link is idle. It changes under the mutex of the pool, which also guards the next fields.
 	owner                  atomic.Pointer[session]
 	hasEnded, isSuperseded bool
+	// reservedFor, if not nil, is the superseded link whose owner alone may take this idle one.
+	reservedFor *link
 	// progressTime is the time since createdAt of the last reply, or of the last command that found attempts empty.
 	createdAt    time.Time
 	progressTime atomic.Int64
@@ -42,7 +44,7 @@ type link struct {
 	origin writerule.Origin
 	// removalReply is the NOAUTH after which the node runs no further command of the link, or nil.
 	removalReply []byte
-	// largeReplyAt is the time of the last reply above maxRetainedSize.
+	// largeReplyAt is the time of the last reply above routing.MinTransferSize.
 	largeReplyAt time.Time
 	// Until isEstablished, the last unsentCount attempts wait, from the first write on. After isExpired they are never sent.
 	isEstablished, isExpired bool
@@ -72,7 +74,7 @@ func (l *link) runConnection(ctx context.Context, p *Proxy) {
 	if owner := l.pool.removeLink(l); owner != nil {
 		owner.handleLinkFailure(l, err)
 	}
-	l.pool.offerIdleLink(l.identity)
+	l.pool.endReservation(l)
 }
 
 func (l *link) receiveReplies(reader *protocol.Reader) error {

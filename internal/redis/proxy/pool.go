@@ -41,8 +41,8 @@ func (s *session) acquireLink(target *routing.Node, canBeSuperseded bool) *link 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for index, l := range slices.Backward(p.idle) {
-		if l.identity == s.identity {
-			p.idle = slices.Delete(p.idle, index, index+1)
+		if l.identity == s.identity && (l.reservedFor == nil || l.reservedFor.owner.Load() == s) {
+			p.idle, l.reservedFor = slices.Delete(p.idle, index, index+1), nil
 			l.owner.Store(s)
 			return l
 		}
@@ -66,25 +66,29 @@ func (p *linkPool) releaseLink(l *link) {
 		l.close()
 	} else if !l.hasEnded {
 		p.idle = append(p.idle, l)
-		p.supersedeQueuedLink(l.identity)
+		p.supersedeQueuedLink(l)
 	}
 }
 
-// supersedeQueuedLink needs the mutex.
-func (p *linkPool) supersedeQueuedLink(id routing.Identity) {
-	hasIdentity := func(l *link) bool { return l.identity == id }
-	if index := slices.IndexFunc(p.queued, hasIdentity); index >= 0 && slices.ContainsFunc(p.idle, hasIdentity) {
-		p.queued[index].isSuperseded = true
-		p.queued[index].close()
+// supersedeQueuedLink needs the mutex. It reserves idle for the session that has waited longest. Otherwise a later one could
+// take it first, and a request would return to the end of the queue until its timeout.
+func (p *linkPool) supersedeQueuedLink(idle *link) {
+	if index := slices.IndexFunc(p.queued, func(l *link) bool { return l.identity == idle.identity }); index >= 0 {
+		oldest := p.queued[index]
+		oldest.isSuperseded, idle.reservedFor = true, oldest
+		oldest.close()
 		p.queued = slices.Delete(p.queued, index, index+1)
 	}
 }
 
-// offerIdleLink follows the end of a superseded link, whose session may no longer have needed the idle one.
-func (p *linkPool) offerIdleLink(id routing.Identity) {
+// endReservation follows the end of a superseded link, whose session may no longer have needed the idle one.
+func (p *linkPool) endReservation(superseded *link) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.supersedeQueuedLink(id)
+	if index := slices.IndexFunc(p.idle, func(l *link) bool { return l.reservedFor == superseded }); index >= 0 {
+		p.idle[index].reservedFor = nil
+		p.supersedeQueuedLink(p.idle[index])
+	}
 }
 
 // removeLink returns the last owner of a link that has ended, or nil.
@@ -126,8 +130,10 @@ func (l *link) dialInTurn(ctx context.Context, router *routing.Router) (net.Conn
 		}
 	}
 	p.mutex.Lock()
-	p.queued = slices.DeleteFunc(p.queued, func(other *link) bool { return other == l })
 	isSuperseded := l.isSuperseded
+	if !isSuperseded {
+		p.queued = slices.DeleteFunc(p.queued, func(other *link) bool { return other == l })
+	}
 	p.mutex.Unlock()
 	if isSuperseded {
 		return nil, errSuperseded

@@ -1,0 +1,33 @@
+package proxy
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReleasedLinkIsReservedForTheOldestWaitingSession(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	first := c.connectClient("SET bar 0")
+	established := c.nodes[0].expectCommands("SET bar 0")
+	target := c.proxy.router.SelectOrderedNode(0, nil)
+	for range maxDialCount {
+		c.proxy.getLinkPool(target).dialTokens <- struct{}{}
+	}
+	var later *testClient
+	func() {
+		oldest := newSession(c.proxy, c.connectClient().connection, 0)
+		oldest.mutex.Lock() // It cannot take the released link yet, as if its goroutine were not scheduled.
+		defer oldest.mutex.Unlock()
+		oldest.getLink(target)
+		established.sendReplies("+OK")
+		first.expectReplies("+OK")
+		later = c.connectClient("SET bar 1")
+		c.expectNoCommand()
+	}()
+	// The oldest session has no request, so the link goes to the next one.
+	write := c.nodes[0].expectCommands("SET bar 1")
+	require.Same(t, established.connection, write.connection)
+	write.sendReplies("+OK")
+	later.expectReplies("+OK")
+}
