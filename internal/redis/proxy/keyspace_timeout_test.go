@@ -9,11 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// With this FallbackDelay, only a timer that is set to the rest of AnswerTimeout can answer DBSIZE.
 func TestKeyspaceCommandBehindAnUncertainWriteMeetsAnswerTimeout(t *testing.T) {
 	t.Parallel()
 	options := withShortTimeout
-	options.FallbackDelay = time.Hour
 	c := startProxy(t, options)
 	var clients [4]*testClient // They are staggered, so that one stall of the test does not delay all.
 	for index := range clients {
@@ -35,6 +33,19 @@ func TestKeyspaceCommandBehindAnUncertainWriteMeetsAnswerTimeout(t *testing.T) {
 	c.nodes[1].discardCommands("DBSIZE")
 	require.Less(t, slices.Max(delays[:]), options.AnswerTimeout/2, "DBSIZE got a timeout of its own")
 	require.Less(t, slices.Min(delays[:]), options.AnswerTimeout/20, "DBSIZE has no reply after AnswerTimeout")
+}
+
+// With the FallbackDelay of startProxy, only a timer that is set to the rest of AnswerTimeout can answer DBSIZE.
+func TestSentKeyspaceCommandHasOnlyTheRestOfAnswerTimeout(t *testing.T) {
+	t.Parallel()
+	c, timeout := startProxy(t, withShortTimeout), withShortTimeout.AnswerTimeout
+	client := c.connectClient("INCR bar", "DBSIZE", "INCR foo")
+	write, startedAt := c.nodes[0].expectCommands("INCR bar"), time.Now()
+	time.Sleep(timeout / 2)
+	write.sendReplies("-UNCERTAIN timeout")
+	c.nodes[1].expectCommands("DBSIZE")
+	client.expectReplies("-UNCERTAIN", "-TRYAGAIN no node answered", "-TRYAGAIN timeout before")
+	require.Less(t, time.Since(startedAt), timeout*4/3)
 }
 
 func TestWaitsOfSuccessfulKeyspaceCommandsAddUpOnlyForWrites(t *testing.T) {

@@ -40,6 +40,21 @@ func TestBudgetCoversOneStalledCopyButNotTwoSlowOnes(t *testing.T) {
 	}
 }
 
+func TestBudgetLimitsTheShareOfHedges(t *testing.T) {
+	const readCount = 1_000_000
+	var budget hedgeBudget
+	hedgeCount := 0
+	for range readCount {
+		if budget.recordRead(); budget.admitHedge(getUrgency(time.Millisecond, time.Millisecond, false)) {
+			hedgeCount++
+		}
+	}
+	require.InDelta(t, 0.03, float64(hedgeCount)/readCount, 0.002)
+	for range hedgesPerUrgency / 2 {
+		require.True(t, budget.admitHedge(getUrgency(2*time.Millisecond, time.Millisecond, false)), "older reads have a reserve")
+	}
+}
+
 func TestWaitsForWritesLeaveHedgesForAStall(t *testing.T) {
 	var budget hedgeBudget
 	for budget.admitHedge(getUrgency(time.Millisecond, time.Millisecond, false)) {
