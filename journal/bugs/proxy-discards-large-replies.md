@@ -13,8 +13,8 @@ the reply that the client needs next may be behind the pause. If a repeated read
 
 **Tests.** `TestPipelinedReadsOfLargeValuesSucceed`, and `internal/redis/proxy/deferred_test.go`.
 
-**Not fixed** (`TestLargeReadsBehindAWriteOfTheirSlotSucceed`). A read behind an unanswered write of its slot is not repeated, because later writes may have been sent behind it.
-A node has the same limit for reads behind a write of their key: of `SET` and 200 `GET`s, both refuse 111. A fix would have to hold the later writes for a write latency.
+**Not fixed** (`TestLargeReadsBetweenWritesOfTheirSlotSucceed`). A read is not repeated once a later write of its slot has been sent.
+A node has the same limit for reads behind a write of their key: of `SET` and 200 `GET`s, it refuses 111. A fix would have to hold the later writes for a write latency.
 
 **A failed attempt** made the proxy hold a read once its slot had 32 unanswered ordered requests, until those were answered. It then ran as a batch, which can be repeated.
 With round trips of 200 ms and values of 1 MiB, whose client began to read after 3 s (three runs each):
