@@ -48,13 +48,19 @@ func (s site) debitCard(ctx context.Context, p purchase, limit int64) (total, de
 func (s site) authorizePurchase(ctx context.Context, p purchase) (string, error) {
 	// The check is one local, linearizable read.
 	values, err := s.GetMany(ctx, formatKey(p.card, "freeze"), formatKey(p.card, "revoked:"+p.token), formatKey(p.card, "limit"))
-	switch {
-	case err != nil:
+	if err != nil {
 		return "", err
-	case values[0] != nil:
-		return "declined: the card is frozen", nil
-	case values[1] != nil:
-		return "declined: the token is revoked", nil
+	}
+	if isFrozen, isRevoked := values[0] != nil, values[1] != nil; isFrozen || isRevoked {
+		// A purchase that was debited earlier has a stored result, which debitCard returns.
+		switch storedResult, err := s.Get(ctx, formatKey(p.card, "purchase:"+p.id)); {
+		case err != nil:
+			return "", err
+		case storedResult == nil && isFrozen:
+			return "declined: the card is frozen", nil
+		case storedResult == nil:
+			return "declined: the token is revoked", nil
+		}
 	}
 	limit, err := strconv.ParseInt(string(values[2]), 10, 64)
 	if err != nil {
@@ -100,7 +106,10 @@ func runExample(ctx context.Context, shop, issuer site) error {
 	if err := issuer.Set(ctx, formatKey(card, "freeze"), []byte("stolen"), 0); err != nil {
 		return err
 	}
-	return sendPurchase("third", 10)
+	if err := sendPurchase("third", 10); err != nil {
+		return err
+	}
+	return sendPurchase("first", 70) // A late repeat still gets its first result.
 }
 
 // connectToSite needs one address, from which the client learns the others. A real application sets Options.ConfigPath.

@@ -15,6 +15,7 @@ func TestPurchaseExample(t *testing.T) {
 its repeat at another site approved: 70 of 100 is spent
 purchase of 50 declined: 70 of 100 is spent
 purchase of 10 declined: the card is frozen
+purchase of 70 approved: 70 of 100 is spent
 `
 	if err != nil || string(output) != expected {
 		t.Fatalf("the example printed %q with error %v, expected %q", output, err, expected)
