@@ -11,7 +11,7 @@ The bug needs a lost first copy, or bytes that arrive after the resume. Both are
 | A write from before a resume gets no further deadline, and queued proposals expire | The length of the pause is unknown |
 | The pause detector continues on the next stream to the same process | Voters close the stream of a silent node, so the longest pauses were never detected |
 | A first sample of a peer's clock is used only after another peer has answered | It would convert the deadline as if there had been no pause |
-| A proposal that waits for its records blocks its slot | Before the leader detects the pause, a later write could overtake it |
+| An admitted proposal that waits, for any reason, blocks its slot | Before the leader detects the pause, a later write could overtake it |
 | A connection that sampled the clock with `CLIENT DEADLINE` before the resume is refused, and closed | A delayed deadline looks like a new one |
 
 Letting the receiver of a forward subtract the sender's lag in wall time failed seed 48: after a clock step, it refused every write.
@@ -19,4 +19,27 @@ Advancing the elapsed clock by the pause would need no such rules, but its lengt
 
 **Cost.** After any resume, writes in progress can get `TRYAGAIN` or `UNCERTAIN`, and so do those whose deadline is within 3.8 s of it.
 
-**What remains** is `write-outlives-undetected-pause`. Waiting for silent peers too closed it, but failed `fenced-holder-is-no-witness`, and would stop forwarding for as long as they are silent.
+**A second round** found that the check of a first sample passed whenever no peer could make it, and covered only forwards. Four scenarios lost a write:
+
+| Scenario `paused-write-*` | Cause |
+|---|---|
+| `reaches-only-holder` | No peer with an earlier sample answered |
+| `outlasts-voters` | The voters restarted during the pause, and proposals used their first samples |
+| `waits-for-admission` | The detection did not expire the leader's admission queue |
+| `waits-behind-other-slot` | A proposal that waited for an earlier one of its origin did not block its slot |
+
+A bulk write in its origin's window was suspected too, but `waits-at-bulk-origin` passed without a change. The check now belongs to each write: some peer's samples must span the time from the start of
+its timeout to the receiver's sample. The options for a write that has no such peer were:
+
+| Option | Result |
+|---|---|
+| Wait for silent peers | Failed `fenced-holder-is-no-witness`, and stops forwarding for as long as they are silent |
+| Refuse it | Needs no wall time, but refuses the first writes after each start of a node. Not built |
+| Limit the deadline by the receiver's wall time | Chosen. Lease replies of `b1d367f` already have that time, so no format changes. Unlike the attempt that failed seed 48, it affects only writes that precede a first sample, so a wrong clock cannot refuse later ones |
+
+**The assumption, with its proof.** Take a node that hears only from processes that it first sampled after a write arrived. In one execution it was not paused, and their clocks are right. In the other it was
+paused for *d* just after the arrival, and their wall clocks are behind by *d*. Elapsed clocks have arbitrary origins, so every clock reading and message of these nodes is the same in both.
+A system that accepts the write in the first execution accepts it in the second.
+
+**What remains** is `paused-leader-reorders-writes`. A leader judges deadlines by its own clock, and a later write of its own client carries no evidence of the pause. It could wait for an echo between
+two writes of a key, which would add a round trip to the writes of busy keys. That was not built.

@@ -15,7 +15,7 @@ type PauseDetector struct {
 // CheckReply reports whether the voter's clock has advanced further than any delay and MaxDrift explain. The voter sent
 // the reply at its time sentAt, after it had received the request of the local time echoAt.
 func (d *PauseDetector) CheckReply(now *Reading, echoAt, sentAt Instant) (hasPaused bool) {
-	hasReference := d.localTime > now.ResumedAt
+	hasReference := d.HasReference(now)
 	if hasReference && sentAt > d.getMaxVoterTime(now.Elapsed).Add(timestampError) {
 		return true
 	}
@@ -24,6 +24,9 @@ func (d *PauseDetector) CheckReply(now *Reading, echoAt, sentAt Instant) (hasPau
 	}
 	return false
 }
+
+// HasReference reports whether the next reply can reveal a pause.
+func (d *PauseDetector) HasReference(now *Reading) bool { return d.localTime > now.ResumedAt }
 
 func (d *PauseDetector) getMaxVoterTime(localTime Instant) Instant {
 	age := localTime.Sub(d.localTime)

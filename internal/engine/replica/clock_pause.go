@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -53,23 +52,6 @@ func (e *Engine) detectPause(p *peer, reply message.LeaseReply) {
 // maxDetectorAge limits the pause that drift could hide from the detector of an earlier stream to 120 ms.
 const maxDetectorAge = time.Minute
 
-// awaitPauseCheck reports whether a peer's next reply may still reveal a pause before since. It then asks those in this site at once.
-func (e *Engine) awaitPauseCheck(since clock.Instant) (isPending bool) {
-	canDetectPause := func(p *peer) bool { return p != e.self && p.isResponsive() && p.hasCurrentReference() }
-	if slices.ContainsFunc(e.peerList, func(p *peer) bool { return canDetectPause(p) && p.EchoAt >= since }) {
-		return false
-	}
-	for _, p := range e.peerList {
-		if canDetectPause(p) {
-			if isPending = true; e.isSameSitePeer(p) {
-				p.holderStream.needsRenewal = true
-				e.requestFlush()
-			}
-		}
-	}
-	return isPending
-}
-
 // mayPrecedeResume reports whether a pause of unknown length may have outlasted the write's deadline (rule R5). A client's
 // write can have waited for the engine since its timeout began.
 func (op *operation) mayPrecedeResume() bool {
@@ -79,10 +61,17 @@ func (op *operation) mayPrecedeResume() bool {
 
 // expireQueuedProposals follows a resume, for the same reason.
 func (e *Engine) expireQueuedProposals() {
+	expireProposal := func(p *proposal) { p.acceptDeadline = min(p.acceptDeadline, e.clock.now) }
 	for _, r := range e.replicaList {
-		if r.voter != nil {
-			for _, p := range r.voter.proposals {
-				p.acceptDeadline = min(p.acceptDeadline, e.clock.now)
+		if r.voter == nil {
+			continue
+		}
+		for _, p := range r.voter.proposals {
+			expireProposal(p)
+		}
+		if r.voter.leader != nil {
+			for write := range r.voter.leader.waiting.all.IterateWrites() {
+				expireProposal(write.proposal)
 			}
 		}
 	}

@@ -73,7 +73,7 @@ func (n *testNode) getReplica() *replica                                { return
 func (n *testNode) getVoter() *voter                                    { return n.getReplica().voter }
 
 func (n *testNode) Read() clock.Reading {
-	return clock.Reading{Elapsed: n.cluster.now, Wall: clock.Unbounded}
+	return clock.Reading{Elapsed: n.cluster.now, Wall: clock.Unbounded, SystemTime: 1e18 + int64(n.cluster.now)}
 }
 
 func (n *testNode) Send(to topology.NodeID, channel transport.Channel, payload []byte) {

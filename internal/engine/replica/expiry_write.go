@@ -153,8 +153,8 @@ func (v *voter) prioritizeLateRenewals() {
 	v.sortProposalsByArrival()
 }
 
-// sortProposalsByArrival keeps the order that blockedProposals enforces: it first raises each arrival time to those of the
-// proposal's predecessors.
+// sortProposalsByArrival keeps a proposal behind those of its origin, and the overdue ones of its slot: it first raises its
+// arrival time to theirs.
 func (v *voter) sortProposalsByArrival() {
 	originTimes, overdueSlotTimes := map[rangelog.ProcessID]int64{}, map[topology.Slot]int64{}
 	for _, p := range v.proposals {

@@ -27,6 +27,7 @@ type proposal struct {
 
 	// acceptDeadline is Deadline in this node's elapsed time, or zero.
 	acceptDeadline clock.Instant
+	timeoutStart   timeoutStart
 
 	receivedAt clock.Instant
 	copiedTo   *peer                        // The last candidate that got a copy.
@@ -56,7 +57,7 @@ func (p *proposal) getMemorySize() int64 {
 func (r *replica) sendProposal(target *peer, p *proposal) {
 	outbox := r.engine.getProposalOutbox(target)
 	p.Age = r.engine.clock.now.Sub(p.startedAt) + target.roundTrip.GetEstimate()/2
-	p.Deadline = r.engine.encodeDeadline(target, p.acceptDeadline)
+	p.Deadline = r.engine.encodeDeadline(target, p.acceptDeadline, p.timeoutStart)
 	*outbox = p.AppendTo(*outbox, r.id)
 }
 
@@ -147,26 +148,24 @@ func (v *voter) loadRecords(p *proposal) (isLoaded bool) {
 }
 
 // blockedProposals describes the accepted proposals that cannot be appended yet. A later one waits for those of its origin,
-// and for those of its slot that are past their deadline, whose clients may have had UNCERTAIN.
+// and for those of its slot, whose clients may have had UNCERTAIN: an undetected pause of the machine can outlast any deadline.
 type blockedProposals struct {
-	origins      []rangelog.ProcessID
-	overdueSlots map[topology.Slot]bool
+	origins []rangelog.ProcessID
+	slots   map[topology.Slot]bool
 }
 
 func (b *blockedProposals) hasPredecessor(p *proposal) bool {
-	return slices.Contains(b.origins, p.Origin) || b.overdueSlots[p.request.Slot]
+	return slices.Contains(b.origins, p.Origin) || b.slots[p.request.Slot]
 }
 
-func (b *blockedProposals) addProposal(p *proposal, isOverdue bool) {
+func (b *blockedProposals) addProposal(p *proposal) {
 	if !slices.Contains(b.origins, p.Origin) {
 		b.origins = append(b.origins, p.Origin)
 	}
-	if isOverdue {
-		if b.overdueSlots == nil {
-			b.overdueSlots = map[topology.Slot]bool{}
-		}
-		b.overdueSlots[p.request.Slot] = true
+	if b.slots == nil {
+		b.slots = map[topology.Slot]bool{}
 	}
+	b.slots[p.request.Slot] = true
 }
 
 // processProposals proposes the queued requests, or passes them to the leader. During an election they wait.
@@ -191,8 +190,7 @@ func (v *voter) processProposals() {
 	var offsets policy.CommitOffsets
 	lead, stepWork, isBehindLateRenewal := v.getBatchLead(), 0, false
 	blockProposal := func(p *proposal) {
-		// An undetected pause of the machine can outlast the deadline of a proposal that waits for its records.
-		blocked.addProposal(p, e.hasDeadlinePassed(p.acceptDeadline) || p.isLoading)
+		blocked.addProposal(p)
 		isBehindLateRenewal = isBehindLateRenewal || v.isLateRenewal(p)
 	}
 	maxArrivalTime := v.admitLateRenewals()

@@ -63,7 +63,8 @@ func (op *operation) forward(target *peer) {
 	if node := e.cluster.GetNode(target.id); op.hop == message.FromClient && node != nil && node.Site == e.site {
 		next = message.FromSite
 	}
-	if next == message.FromSite && op.needsEntry && target.EchoAt < op.arrivedAt || op.acceptDeadline != 0 && !target.hasCurrentReference() {
+	if next == message.FromSite && op.needsEntry && target.EchoAt < op.arrivedAt || op.acceptDeadline != 0 && !target.hasCurrentReference() ||
+		op.awaitPauseCheck(target) {
 		op.holdUntilEcho(target)
 		return
 	}
@@ -88,7 +89,7 @@ func (op *operation) forward(target *peer) {
 	*outbox = message.Forward{
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, Hop: next,
 		Timeout: op.deadline.Sub(e.clock.now) - hopMargin, OldestPredecessor: op.getOldestPredecessor(), Payload: op.encodePayload(), Priority: op.encodeForwardPriority(),
-		Deadline: e.encodeDeadline(target, op.issueDeadline(op.getForwardLifetime(target))), ReadTime: op.getForwardedReadTime(),
+		Deadline: e.encodeDeadline(target, op.issueDeadline(op.getForwardLifetime(target)), op.timeoutStart), ReadTime: op.getForwardedReadTime(),
 	}.AppendTo(*outbox, r.id)
 }
 
@@ -129,6 +130,7 @@ func (e *Engine) receiveRequestRecords(from *peer, d *message.Decoder) {
 			if request := e.decodeRequest(d, received.Payload, received.Priority); d.IsValid() && !e.isReferenceObsolete(received.Deadline) {
 				e.getReplica(d.Range).receiveProposal(&proposal{
 					Proposal: received, request: request, startedAt: e.clock.now.Add(-received.Age), receivedAt: e.clock.now, acceptDeadline: e.decodeDeadline(received.Deadline),
+					timeoutStart: e.getTimeoutStart(request),
 				})
 			}
 		case message.RefusalKind:

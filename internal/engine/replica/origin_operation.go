@@ -65,6 +65,7 @@ type operation struct {
 	// acceptDeadline bounds the deadlines of the write's copies, and is zero if they have none. copiesExpireAt is the
 	// running time of the latest.
 	acceptDeadline, copiesExpireAt clock.Instant
+	timeoutStart                   timeoutStart
 	// uncertainReply is set once the write is abandoned, and waits for copiesExpireAt.
 	uncertainReply []byte
 
@@ -131,7 +132,7 @@ func (e *Engine) startOperation(request *command.Request, source message.Hop, ti
 func (e *Engine) newOperation(request *command.Request, source message.Hop, timeout time.Duration, done func([]byte, message.Outcome)) *operation {
 	op := &operation{
 		replica: e.getReplica(e.locateRequest(request)), request: request, hop: source,
-		arrivedAt: e.clock.now, done: done, needsEntry: !request.IsReadOnly,
+		arrivedAt: e.clock.now, done: done, needsEntry: !request.IsReadOnly, timeoutStart: e.getTimeoutStart(request),
 	}
 	op.arrival = op.replica.getCurrentArrival()
 	if op.isUrgent = request.IsUrgent; source == message.FromClient { // The sender of a forward has decided.

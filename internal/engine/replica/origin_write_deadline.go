@@ -22,8 +22,10 @@ type clockReference struct {
 	sentAt, receivedAt clock.Instant
 	// pauseDetector is that of the stream. The next stream to the same process continues it, since a long pause ends a stream.
 	pauseDetector *clock.PauseDetector
-	// uncheckedSince is the time of a sample that could follow an undetected pause of this machine, or zero.
-	uncheckedSince clock.Instant
+	// continuousSince is the time of the first of the samples between which pauseDetector has found no pause, or zero.
+	continuousSince clock.Instant
+	// maxWallOffset is an upper bound of the peer's wall time minus its running time, or zero if it has reported none.
+	maxWallOffset int64
 }
 
 func (e *Engine) recordClockReference(p *peer, reply message.LeaseReply) {
@@ -34,26 +36,26 @@ func (e *Engine) recordClockReference(p *peer, reply message.LeaseReply) {
 		if p.reference.pauseDetector != nil && p.reference.process == reply.Process && e.getRunningTime().Sub(p.reference.receivedAt) < maxDetectorAge {
 			p.holderStream.pauseDetector = *p.reference.pauseDetector
 		} else {
-			p.reference.uncheckedSince = e.clock.now
+			p.reference.maxWallOffset = 0
 		}
 		p.reference.token, p.reference.process, p.reference.pauseDetector = reply.Token, reply.Process, &p.holderStream.pauseDetector
 	}
 	if p.reference.token == reply.Token {
-		p.reference.sentAt, p.reference.receivedAt = reply.SentAt, e.getRunningTime()
-		if p.reference.uncheckedSince != 0 && !e.awaitPauseCheck(p.reference.uncheckedSince) {
-			p.reference.uncheckedSince = 0
+		// A copy checks the sample, because the stream's detector gets no reply that is out of sequence.
+		if detector := p.holderStream.pauseDetector; !detector.HasReference(&e.clock.reading) || detector.CheckReply(&e.clock.reading, reply.EchoAt, reply.SentAt) {
+			p.reference.continuousSince = e.clock.now
 		}
+		p.reference.sentAt, p.reference.receivedAt = reply.SentAt, e.getRunningTime()
 	}
 }
 
-// hasCurrentReference is false until the peer answers on the current stream, since it may have restarted, and while
-// that sample could hide a pause.
+// hasCurrentReference is false until the peer answers on the current stream, since it may have restarted.
 func (p *peer) hasCurrentReference() bool {
-	return p.holderStream != nil && p.holderStream.state.GetToken() == p.reference.token && p.reference.uncheckedSince == 0
+	return p.holderStream != nil && p.holderStream.state.GetToken() == p.reference.token
 }
 
 // encodeDeadline returns a time of target's clock that is no later than deadline. Zero means none.
-func (e *Engine) encodeDeadline(target *peer, deadline clock.Instant) message.Deadline {
+func (e *Engine) encodeDeadline(target *peer, deadline clock.Instant, start timeoutStart) message.Deadline {
 	if deadline == 0 {
 		return message.Deadline{}
 	}
@@ -62,6 +64,9 @@ func (e *Engine) encodeDeadline(target *peer, deadline clock.Instant) message.De
 		reference = clockReference{process: e.processID, sentAt: e.getRunningTime(), receivedAt: e.getRunningTime()}
 	}
 	duration := e.getRunningTime().Sub(reference.receivedAt) + deadline.Sub(e.clock.now)
+	if target != e.self {
+		duration = min(duration, e.getMaxDeadlineDuration(target, deadline, start))
+	}
 	return message.Deadline{
 		ReferenceAt: max(reference.sentAt, clock.Instant(time.Millisecond)), Duration: 2*duration - clock.AddDriftMargin(duration), Process: reference.process,
 	}
@@ -126,7 +131,7 @@ func (op *operation) renewForwardIfDue() {
 	}
 	outbox := e.getOutbox(target, transport.RequestChannel)
 	*outbox = message.ForwardRenewal{
-		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, Deadline: e.encodeDeadline(target, op.issueDeadline(lifetime)),
+		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, Deadline: e.encodeDeadline(target, op.issueDeadline(lifetime), op.timeoutStart),
 	}.AppendTo(*outbox, op.replica.id)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/testing/knownissue"
 	"github.com/leasekv/leasekv/internal/testing/model"
 )
@@ -18,21 +19,56 @@ var pausedWriteScenarios = []scenario{
 	{"paused-write-is-not-resent", 3, 1, useScheduledWrites, func(s *simulation) { s.runPausedWrite(4, 5*time.Second) }},
 	{"paused-write-outlasts-lease-streams", 3, 1, useScheduledWrites, func(s *simulation) { s.runPausedWrite(4, 15*time.Second) }},
 	{"paused-write-at-leader", 3, 1, useScheduledWrites, func(s *simulation) { s.runPausedWrite(1, 15*time.Second) }},
+	{"paused-write-outlasts-voters", 3, 1, useScheduledWrites, func(s *simulation) {
+		s.schedule(time.Millisecond, func() {
+			s.crashNodes(1, 2, 3)
+			s.startNodes(1, 2, 3)
+		})
+		s.runPausedWrite(4, 15*time.Second)
+	}},
 	{"paused-write-waits-at-voter", 3, 1, useScheduledWrites, func(s *simulation) {
-		s.hasWrongClocks = true
-		s.crashNode(s.getNode(3)) // Node 1 stays the leader.
-		s.runTemplate(4, "SET key id")
+		s.keepFirstLeader()
 		s.stallRecordLoads(s.now + 5130*time.Millisecond)
 		write := s.startTemplate(4, "SET key id XX")
 		s.runFor(2 * s.maxLatency)
-		s.pauseMachine(1, 5*time.Second, func() { s.runUntil(func() bool { return write.outcome != pending }) })
-		later := s.startTemplate(1, "SET key id") // It needs no record, so it could overtake the other.
-		s.runFor(answerTimeout)
-		if read := s.runTemplate(2, "GET key"); later.outcome == succeeded {
-			s.requireCurrentValue(read, later)
-		}
+		s.pauseLeaderWithWrite(write)
 	}},
-	{"paused-write-is-not-forwarded", 3, 1, useNeighborsAndScheduledWrites, func(s *simulation) { s.runPausedForward(100 * time.Millisecond) }},
+	{"paused-write-waits-behind-other-slot", 3, 1, func(chosen *settings) {
+		useScheduledWrites(chosen)
+		chosen.slotCount = 2
+	}, func(s *simulation) {
+		s.keepFirstLeader()
+		s.stallRecordLoads(s.now + 5130*time.Millisecond)
+		s.startCommand(s.getNode(4).process, s.slots[1], step{kind: findStepKind("SET key id XX")})
+		write := s.startTemplate(4, "SET key id")
+		s.runFor(2 * s.maxLatency)
+		s.pauseLeaderWithWrite(write)
+	}},
+	{"paused-write-waits-for-admission", 3, 1, useScheduledWrites, func(s *simulation) {
+		s.keepFirstLeader()
+		s.fillWindows(2, 5*time.Second+10*s.maxLatency)
+		s.submitValue(4, "earlier", command.PipelinedPriority)
+		s.runFor(2 * s.maxLatency)
+		s.delayPauseDetection()
+		s.pauseMachine(1, 5*time.Second, func() {})
+		s.requireLaterValue(s.submitValue(1, "later", command.UnpipelinedPriority))
+	}},
+	{"paused-write-waits-at-bulk-origin", 3, 1, useScheduledWrites, func(s *simulation) {
+		s.hasWrongClocks = true
+		s.fillWindows(4, 200*time.Millisecond)
+		s.submitValue(4, "earlier", command.LowPriority)
+		var reply *string
+		s.pauseMachine(4, 30*time.Second, func() {
+			s.runFor(25 * time.Second)
+			reply = s.submitValue(2, "later", command.PipelinedPriority)
+		})
+		s.requireLaterValue(reply)
+	}},
+	{"paused-write-is-not-forwarded", 3, 1, useNeighborsAndScheduledWrites, pausedForward{silenceDuration: 100 * time.Millisecond}.runScript},
+	{"paused-write-reaches-only-holder", 3, 1, useNeighborsAndScheduledWrites, pausedForward{silenceDuration: time.Second, requestDelay: 5 * time.Second}.runScript},
+	{"paused-write-meets-late-clock", 3, 1, useNeighborsAndScheduledWrites, pausedForward{silenceDuration: 100 * time.Millisecond, holderOffset: -6 * time.Second}.runScript},
+	{"paused-write-first-samples-late-clock", 3, 1, useNeighborsAndScheduledWrites,
+		pausedForward{silenceDuration: 100 * time.Millisecond, requestDelay: 5 * time.Second, holderOffset: -6 * time.Second}.runScript},
 }
 
 // runPausedWrite requires that a write whose first copy is lost does not overwrite one that starts after its timeout.
@@ -50,29 +86,88 @@ func (s *simulation) runPausedWrite(origin topology.NodeID, duration time.Durati
 	s.requireReply(s.startTemplate(2, "GET key"), model.FormatValue(model.Record{Exists: true, Value: later.id}))
 }
 
-// runPausedForward lets only the holder reach the forwarder until silenceDuration after its resume.
-func (s *simulation) runPausedForward(silenceDuration time.Duration) {
+// pausedForward pauses a node that does not hold the key of its write.
+type pausedForward struct {
+	silenceDuration time.Duration // For how long after the resume only the holder reaches the forwarder.
+	requestDelay    time.Duration // Of the forwarder's first request for the holder's clock.
+	holderOffset    time.Duration // The error of the holder's wall clock.
+}
+
+func (c pausedForward) runScript(s *simulation) {
 	holder, forwarder := s.findHolderAndForwarder()
+	if c.holderOffset != 0 {
+		s.hasWrongClocks = true
+		s.restartWithSourceError(holder, c.holderOffset)
+		s.waitUntilServing()
+	}
 	s.restartWithSourceError(forwarder, 0) // It then has no sample of the holder's clock.
 	s.runFor(s.leasePeriod)
-	s.addLinkFault(5*time.Second+silenceDuration, linkFault{isStalled: true, isAffected: func(from, to *node, _ transport.Channel) bool {
+	s.addLinkFault(5*time.Second+c.silenceDuration, linkFault{isStalled: true, isAffected: func(from, to *node, _ transport.Channel) bool {
 		return to.id == forwarder && from.id != holder
 	}})
+	if c.requestDelay != 0 {
+		s.stallMessages(c.requestDelay, nodeIDs{forwarder}, nodeIDs{holder}, transport.LeaseChannel)
+	}
 	s.runPausedWrite(forwarder, 5*time.Second)
 }
 
-func TestWriteIsNotForwardedAfterUndetectedMachinePause(t *testing.T) {
-	chosen := getScenarioSettings(3, 1)
-	useNeighborsAndScheduledWrites(&chosen)
-	lateWriteCount := 0
-	for seed := range uint64(6) {
-		if violation := runScript(seed+1, getTraceOutput(), chosen, func(s *simulation) {
-			s.waitUntilServing()
-			s.runPausedForward(time.Second)
-		}).Violation; violation != nil {
-			require.Equal(t, "wrong-reply", violation.Kind, violation)
-			lateWriteCount++
-		}
+// pauseLeaderWithWrite pauses node 1 until write has ended, and requires that it does not overwrite a later one of node 1.
+func (s *simulation) pauseLeaderWithWrite(write *operation) {
+	s.pauseMachine(1, 5*time.Second, func() { s.runUntil(func() bool { return write.outcome != pending }) })
+	later := s.startTemplate(1, "SET key id") // It needs no record, so it could overtake the other.
+	s.runFor(answerTimeout)
+	if read := s.runTemplate(2, "GET key"); later.outcome == succeeded {
+		s.requireCurrentValue(read, later)
 	}
-	assert.Zero(knownissue.ExpectFailure(t, "write-outlives-undetected-pause"), lateWriteCount)
+}
+
+// submitValue sets a key that is outside the history.
+func (s *simulation) submitValue(origin topology.NodeID, value string, priority command.Priority) (reply *string) {
+	request := s.parseSlotCommand("SET", []byte(value))
+	request.IsUrgent = priority == command.UnpipelinedPriority
+	return s.submitRequest(origin, request, priority)
+}
+
+// requireLaterValue requires that the submitValue of "later", which returned reply, succeeds and is not overwritten.
+func (s *simulation) requireLaterValue(reply *string) {
+	s.runFor(2 * answerTimeout)
+	read, err := command.Parse(2, [][]byte{[]byte("GET"), s.parseSlotCommand("SET", nil).Keys[0]})
+	s.requireNoError(err)
+	current := s.submitRequest(2, read, command.PipelinedPriority)
+	s.runFor(answerTimeout)
+	if *reply != "+OK\r\n" {
+		s.failf("precondition", "the reply to the later write is %q, expected OK", *reply)
+	}
+	if expected := "$5\r\nlater\r\n"; *current != expected {
+		s.failf("wrong-reply", "the value is %q, expected %q", *current, expected)
+	}
+}
+
+func TestPausedLeaderRefusesWriteInTransit(t *testing.T) {
+	chosen := getScenarioSettings(3, 1)
+	useScheduledWrites(&chosen)
+	violation := runScript(1, getTraceOutput(), chosen, func(s *simulation) {
+		s.waitUntilServing()
+		s.runUntil(func() bool { return isLeader(s.getNode(1)) })
+		s.keepFirstLeader()
+		s.stallMessages(5*time.Second+time.Millisecond, nodeIDs{4}, allNodes, transport.RequestChannel)
+		s.delayPauseDetection()
+		s.pauseLeaderWithWrite(s.startTemplate(4, "SET key id"))
+	}).Violation
+	if violation != nil {
+		require.Equal(t, "stale-read", violation.Kind, violation)
+	}
+	assert.Nil(knownissue.ExpectFailure(t, "paused-leader-reorders-writes"), violation)
+}
+
+// delayPauseDetection keeps the lease replies from node 1 until a pause of 5 s has ended.
+func (s *simulation) delayPauseDetection() {
+	s.stallMessages(5*time.Second+3*s.maxLatency, allNodes, nodeIDs{1}, transport.LeaseChannel)
+}
+
+// keepFirstLeader leaves no majority that could replace node 1 during its pause.
+func (s *simulation) keepFirstLeader() {
+	s.hasWrongClocks = true
+	s.crashNode(s.getNode(3))
+	s.runTemplate(4, "SET key id")
 }

@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
+)
+
+// Rule R5: a pause of this machine between the start of a write's timeout and a sample of the target's clock would prolong the
+// converted deadline. A peer whose samples span that interval rules the pause out. If there is none, wall time limits the deadline.
+
+// timeoutStart is a reading of this node's clocks that no pause separates from the computation of a write's deadline.
+type timeoutStart struct {
+	at clock.Instant
+	// minWallOffset is a lower bound of the wall time minus the elapsed time.
+	minWallOffset int64
+}
+
+// getTimeoutStart is called when request arrives. One with a Deadline can have waited in its connection.
+func (e *Engine) getTimeoutStart(request *command.Request) timeoutStart {
+	start := timeoutStart{at: e.clock.now, minWallOffset: e.estimateWallTime().Earliest - int64(e.clock.now)}
+	if timeout := clientTimeout; request.Deadline != 0 {
+		if request.Priority == command.LowPriority {
+			timeout = protocol.AnswerTimeout * protocol.BulkTimeoutFactor
+		}
+		start.at = min(start.at, request.Deadline.Add(-timeout))
+	}
+	return start
+}
+
+// pauseCheck says whether elapsed clocks rule out an undetected pause of this machine.
+type pauseCheck uint8
+
+const (
+	pauseExcluded pauseCheck = iota
+	pauseCheckPending
+	pauseCheckUnavailable
+)
+
+// checkForPause covers the interval from start to the latest sample of target's clock.
+func (e *Engine) checkForPause(target *peer, start timeoutStart) pauseCheck {
+	if target == nil || target == e.self || target.reference.continuousSince < start.at {
+		return pauseExcluded
+	}
+	result := pauseCheckUnavailable
+	for _, p := range e.peerList {
+		switch since := p.reference.continuousSince; {
+		case p == e.self || since == 0 || since >= start.at:
+		case p.EchoAt >= target.reference.continuousSince:
+			return pauseExcluded
+		case p.isResponsive() && p.hasCurrentReference():
+			result = pauseCheckPending
+		}
+	}
+	return result
+}
+
+// awaitPauseCheck reports whether the write must wait for a peer's reply before it goes to target. It then asks those in this site at once.
+func (op *operation) awaitPauseCheck(target *peer) bool {
+	e := op.replica.engine
+	if op.acceptDeadline == 0 || e.checkForPause(target, op.timeoutStart) != pauseCheckPending {
+		return false
+	}
+	for _, p := range e.peerList {
+		if p != e.self && p.hasCurrentReference() && e.isSameSitePeer(p) {
+			p.holderStream.needsRenewal = true
+			e.requestFlush()
+		}
+	}
+	return true
+}
+
+// getMaxDeadlineDuration returns a limit for message.Deadline.Duration that an undetected pause cannot have raised.
+func (e *Engine) getMaxDeadlineDuration(target *peer, deadline clock.Instant, start timeoutStart) time.Duration {
+	switch check, reference := e.checkForPause(target, start), &target.reference; {
+	case check == pauseExcluded:
+		return math.MaxInt64
+	case check == pauseCheckPending || reference.maxWallOffset == 0:
+		return 0
+	default:
+		return max(deadline.Sub(reference.sentAt)+time.Duration(start.minWallOffset-reference.maxWallOffset), 0)
+	}
+}
