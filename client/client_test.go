@@ -12,9 +12,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/client"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 func TestTypedCalls(t *testing.T) {
@@ -56,6 +58,18 @@ func TestLargestKeyAndValueWorkWithoutSpaceForOnce(t *testing.T) {
 	require.EqualValues(t, 1, getValue(c.Increment(ctx, prefix+strings.Repeat("k", 4096-len(prefix)), 1)))
 	require.NoError(t, c.Set(ctx, prefix, value, 0))
 	require.Equal(t, value, getValue(c.RunCommand(ctx, client.NewCommand("getdel", prefix))).Value)
+}
+
+func TestTransactionReturnsLargestValue(t *testing.T) {
+	t.Parallel()
+	c, ctx, key, value := connectClient(t, client.Options{}), t.Context(), createPrefix(), make([]byte, 1<<20)
+	commands := []client.Command{client.NewSet(key, value, 0), client.NewCommand("GETDEL", key)}
+	results := getValue(c.RunWatchedTransaction(ctx, []string{key}, func() ([]client.Command, error) { return commands, nil }))
+	require.Equal(t, value, results[1].Value)
+	results, _ = c.RunTransaction(ctx, commands...) // The results have each command's error.
+	require.Len(t, results, 2)
+	require.NoError(t, results[0].Err)
+	assert.NoError(knownissue.ExpectFailure(t, "client-transaction-refuses-large-reply"), results[1].Err)
 }
 
 func TestInvalidCommandIsRefusedWithItsCause(t *testing.T) {

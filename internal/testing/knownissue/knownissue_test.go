@@ -49,7 +49,7 @@ func findNames(pattern, text string) (names []string) {
 func TestMarkersAgreeWithKnownIssuesPage(t *testing.T) {
 	repository := os.DirFS("../../..")
 	var markerNames []string
-	for _, directory := range []string{"cmd", "internal", "test"} {
+	for _, directory := range []string{"client", "cmd", "internal", "test"} {
 		require.NoError(t, fs.WalkDir(repository, directory, func(path string, _ fs.DirEntry, err error) error {
 			if err != nil || !strings.HasSuffix(path, "_test.go") {
 				return err
