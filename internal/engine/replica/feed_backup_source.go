@@ -26,6 +26,16 @@ type silenceDetector struct {
 	isSilent        bool
 }
 
+// getMaxGap returns the longest gap that is no silence. A usualGap near renewalInterval shows that the writes leave most
+// flushes empty. Their gaps are then random, so the recent ones do not bound the next: only the answer to a renewal does.
+func (d *silenceDetector) getMaxGap(renewalInterval time.Duration) time.Duration {
+	gap := d.usualGap
+	if gap > renewalInterval*2/3 {
+		gap = max(gap, renewalInterval+maxFlushInterval)
+	}
+	return gap + maxFlushInterval
+}
+
 // recordArrival notes a lease reply or a feed message.
 func (e *Engine) recordArrival(from *peer) {
 	if from == e.self {
@@ -40,7 +50,7 @@ func (e *Engine) recordArrival(from *peer) {
 	}
 	e.arrivals.nextSilenceCheckTime = e.arrivals.elapsedTime + maxFlushInterval/4
 	for _, p := range e.peerList {
-		if p.lastFeedAt != 0 && e.clock.now.Sub(p.lastFeedAt) < e.timing.Period && e.arrivals.elapsedTime-p.silence.lastArrivalTime > p.silence.usualGap+maxFlushInterval {
+		if p.lastFeedAt != 0 && e.clock.now.Sub(p.lastFeedAt) < e.timing.Period && e.arrivals.elapsedTime-p.silence.lastArrivalTime > p.silence.getMaxGap(e.timing.GetRenewalInterval()) {
 			e.setSilence(p, true)
 		}
 	}

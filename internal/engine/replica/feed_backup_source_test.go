@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/leasekv/leasekv/internal/core/consensus"
 )
 
@@ -22,4 +24,25 @@ func TestVoterRecoversAfterBackupSourceReplacesSnapshotSource(t *testing.T) {
 	r.setSource(backup)
 	c.runFor(10 * time.Second)
 	c.requireConvergence()
+}
+
+func TestSilenceDependsOnDensityOfMessages(t *testing.T) {
+	for _, test := range []struct {
+		usualGap, lastGap time.Duration
+		isSilent          bool
+	}{
+		{40 * time.Millisecond, 62 * time.Millisecond, false}, // A renewal that is answered one flush late.
+		{40 * time.Millisecond, 75 * time.Millisecond, true},
+		{10 * time.Millisecond, 25 * time.Millisecond, true},
+	} {
+		e := newTestCluster(t).nodes[testVoterCount].engine
+		source, other := e.getPeer(1), e.getPeer(2)
+		e.recordArrival(source)
+		source.lastFeedAt, source.silence.usualGap = e.clock.now, test.usualGap
+		for range test.lastGap / time.Millisecond {
+			e.clock.now = e.clock.now.Add(time.Millisecond)
+			e.recordArrival(other)
+		}
+		require.Equal(t, test.isSilent, source.silence.isSilent, "%+v", test)
+	}
 }
