@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"math"
+
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/base/cpucache"
 	"github.com/leasekv/leasekv/internal/core/lineage"
@@ -185,4 +187,14 @@ func (r *replica) reserveFeed(holder *subscriber, next *rangelog.Entry) *[]byte 
 	outbox := e.getFeedOutbox(s)
 	s.feed.window.SentBytes += getFeedCost(next)
 	return outbox
+}
+
+// updateRoundedFeedLoad returns the feed load for the holders' choice of source. Without hysteresis, the load would settle where it
+// is rounded up, and each range that leaves would let one other enter: an exchange that takes seconds for every range.
+func (e *Engine) updateRoundedFeedLoad() uint64 {
+	const hysteresis = 0.125
+	if math.Abs(e.grants.feedLoad-float64(e.grants.roundedFeedLoad)) > 0.5+hysteresis {
+		e.grants.roundedFeedLoad = uint64(math.Round(e.grants.feedLoad))
+	}
+	return e.grants.roundedFeedLoad
 }

@@ -17,6 +17,7 @@ type grantorState struct {
 	maxHolderRoundTrip                             time.Duration
 	followerCount                                  int
 	feedLoad                                       float64 // Counts each follower by the share of its ranges that it follows here.
+	roundedFeedLoad                                uint64
 	lastGeneralFaultAt                             clock.Instant
 	needsMembershipCheck, hasPostponedRosterChange bool
 }

@@ -293,7 +293,7 @@ func (e *Engine) sendLeaseReply(p *peer) {
 	if payload = s.settings.AppendTimestamp(payload, e.settings); s.needsReport {
 		payload = e.appendAttestations(e.appendConfirmationAge(s.settings.AppendChunk(payload, e.settings), s))
 		payload = message.VoterReport{
-			RankIncrease: s.ranks.encodeRank(e.cluster), Health: uint8(e.healthMonitor.level), BatchingLevel: e.congestionMonitor.batchingLevel, FollowerCount: uint64(e.grants.feedLoad + 0.5),
+			RankIncrease: s.ranks.encodeRank(e.cluster), Health: uint8(e.healthMonitor.level), BatchingLevel: e.congestionMonitor.batchingLevel, FollowerCount: e.updateRoundedFeedLoad(),
 			Window: uint64(e.congestionMonitor.originLimits.Window), BulkRate: uint64(e.congestionMonitor.originLimits.BulkRate), UtilizationPercent: e.getUtilizationPercent(),
 			IsCongested: e.congestionMonitor.isCongested, IsCatchingUp: e.isCatchingUp(), HasQueuedWrites: e.leadership.admission.HasQueue() || e.leadership.admission.HasWaitingExpansion(e.clock.now),
 			MaxHolderRoundTrip: e.grants.maxHolderRoundTrip, Clock: e.answerClockRequest(s.clockRequest),
