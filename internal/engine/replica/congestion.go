@@ -218,8 +218,10 @@ func (e *Engine) isOnlySaturatedVoter() bool {
 	hasStandingQueue := e.congestionMonitor.isCongested && e.congestionMonitor.load.Last.QueueDelay > e.timing.GetSilenceTimeout()*3/2 && !followsPause
 	// One voter is the last to drain the queues of an overload.
 	followsOverload := e.congestionMonitor.lastCongestedAt != 0 && e.clock.now.Sub(e.congestionMonitor.lastCongestedAt) < e.timing.Period
+	// A step in load saturates all voters at about the same time, but their utilization is reported before their congestion.
+	mayPrecedeReports := e.clock.now.Sub(e.congestionMonitor.lastUnqueuedAt) < e.timing.Period/2
 	return hasStandingQueue && e.self.subscribedRangeCount > 0 && e.leases.subscribedVoterCount > 1 && !followsOverload &&
 		!slices.ContainsFunc(e.peerList, func(p *peer) bool {
-			return p != e.self && p.subscribedRangeCount > 0 && p.isLive && (p.isCongested || e.isDelayed(p))
+			return p != e.self && p.subscribedRangeCount > 0 && p.isLive && (p.isCongested || e.isDelayed(p) || mayPrecedeReports && p.feedPath.utilization > busyUtilization)
 		})
 }
