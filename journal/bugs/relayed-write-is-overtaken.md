@@ -13,3 +13,6 @@ Holding the copy at the sender would not cover a receiver that restarts or resum
 **Test.** The scenarios `restarted-leader-relays-without-clock-reference` and `proposal-reaches-resumed-leader`. The seed passes at `fe4a557` with the fix.
 
 **Cost.** A write in transit to a leader that is suspended and stays leader waits for the resend timeout. It used to fail at once.
+
+**Still open.** After the fix, no write failed in the same 400 seeds, but two had a write above the promised 2.001 s: 2.104 s and 2.277 s. In both, one voter was 200 ms slower while another restarted.
+In the one that was traced, the range's leadership moved to the slow voter during that write.
