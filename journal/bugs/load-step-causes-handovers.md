@@ -11,3 +11,7 @@
 **Cost.** In a busy cluster, a voter that really is the only saturated one hands over up to 0.8 s later.
 
 **Still open.** In the other three seeds (5, 7 and 9), one voter stays seconds behind, and 23 to 38 writes fail. The probable cause, not verified, is that the initial bulk rate exceeds what these slow CPUs carry.
+
+**A second bug.** With that fix, `TestExcessWritesFailOnlyTheirOwnPriority` failed, as it had with 3 of 6 seeds before. Pipelined writes filled the origin's window at the slowest leader, and unpipelined ones waited there until
+they were refused. These now have half of a window of their own, so an origin can have 1.5 windows in progress. Failures fell from 4 of 6 seeds to 2 of 10. In those two, the origin still refuses some writes to that leader,
+after a short wait. That was not traced.

@@ -25,14 +25,15 @@ type OriginWindow struct {
 	allowance Cost
 }
 
-func (w *OriginWindow) getLimit() Cost { return max(w.Limits.Window, minWindow) }
+// GetLimit returns the cost of the ordinary writes that may be in progress.
+func (w *OriginWindow) GetLimit() Cost { return max(w.Limits.Window, minWindow) }
 
 // GetUsage returns the cost of the writes in progress.
 func (w *OriginWindow) GetUsage() Cost { return w.used[OrdinaryClass] + w.used[BulkClass] }
 
 // HasCapacity reports whether a write of class may start. Ordinary writes ignore the bulk writes in progress.
 func (w *OriginWindow) HasCapacity(now clock.Instant, class Class) bool {
-	limit := w.getLimit()
+	limit := w.GetLimit()
 	if class == OrdinaryClass {
 		return w.used[OrdinaryClass] < limit || w.allowance > 0
 	}
@@ -58,7 +59,7 @@ func (w *OriginWindow) StartWrite(class Class, cost Cost) {
 
 // FinishWrite takes the arguments of StartWrite.
 func (w *OriginWindow) FinishWrite(class Class, cost Cost) {
-	if w.used[class] -= cost; class == OrdinaryClass && w.used[class] >= w.getLimit() {
+	if w.used[class] -= cost; class == OrdinaryClass && w.used[class] >= w.GetLimit() {
 		w.allowance = min(w.allowance+cost/4, minWindow)
 	}
 }

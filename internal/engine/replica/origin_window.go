@@ -16,11 +16,12 @@ const maxWindowDelay = 1500 * time.Millisecond
 // assigned. The excess waits, or is refused, here: a refusal by the leader would first send the value over the
 // WAN, and a write that has its sequence delays all later ones of this node to its range.
 type writeWindow struct {
-	usage         policy.OriginWindow
-	queue         policy.FairQueue[*operation]
-	urgent        policy.UrgentReserve
-	streams       map[streamID]*writeStream // Those with a waiting write.
-	proposalDelay proposalDelay
+	usage           policy.OriginWindow
+	unpipelinedCost policy.Cost // The part of usage that has command.UnpipelinedPriority.
+	queue           policy.FairQueue[*operation]
+	urgent          policy.UrgentReserve
+	streams         map[streamID]*writeStream // Those with a waiting write.
+	proposalDelay   proposalDelay
 }
 
 // streamID identifies writes whose order a client may rely on. All forwards of one sender count as one connection.
@@ -52,6 +53,16 @@ func (w *writeWindow) hasCapacity(op *operation) bool {
 	return w.usage.HasCapacity(e.clock.now, class) && (w.usage.IsNearlyIdle(class) || e.hasUplinkCapacity(op.request.Priority))
 }
 
+// hasUnpipelinedCapacity keeps half of the window for unpipelined writes. The queue shares only the capacity that finished writes
+// free, so they would otherwise wait for as long as a slow leader has a full window of pipelined ones.
+func (w *writeWindow) hasUnpipelinedCapacity(op *operation) bool {
+	if op.request.Priority != command.UnpipelinedPriority || w.unpipelinedCost >= w.usage.GetLimit()/2 {
+		return false
+	}
+	waiting := w.queue.GetArrivals(policy.OrdinaryClass)[0]
+	return waiting.GetFirst() == nil && op.replica.engine.hasUplinkCapacity(op.request.Priority)
+}
+
 // enterWindow routes a write when its leader's window has room. The writes to a range share a window while any
 // of them waits, which keeps their order.
 func (op *operation) enterWindow() {
@@ -64,7 +75,7 @@ func (op *operation) enterWindow() {
 		return
 	}
 	w := &r.windowPeer.window
-	if op.isUrgent = op.isUrgent && w.reserveUrgentWrite(op); op.isUrgent || !w.queue.HasWritesAhead(getFlow(op.request).Class) && w.hasCapacity(op) {
+	if op.isUrgent = op.isUrgent && w.reserveUrgentWrite(op); op.isUrgent || !w.queue.HasWritesAhead(getFlow(op.request).Class) && w.hasCapacity(op) || w.hasUnpipelinedCapacity(op) {
 		op.reportImmediateAdmission()
 		w.startWrite(op)
 	} else if e := r.engine; e.origin.operationBytes-op.getMemorySize() > e.getWriteMemoryLimit(op.request.Priority, false) {
@@ -133,12 +144,21 @@ func (w *writeWindow) startWrite(op *operation) {
 	}
 	op.window = w
 	w.usage.StartWrite(getFlow(op.request).Class, op.getCost())
+	w.unpipelinedCost += op.getUnpipelinedCost()
 	op.route()
+}
+
+func (op *operation) getUnpipelinedCost() policy.Cost {
+	if op.request.Priority != command.UnpipelinedPriority {
+		return 0
+	}
+	return op.getCost()
 }
 
 func (op *operation) leaveWindow() {
 	if w, e := op.window, op.replica.engine; w != nil {
 		w.usage.FinishWrite(getFlow(op.request).Class, op.getCost())
+		w.unpipelinedCost -= op.getUnpipelinedCost()
 		op.window, e.origin.hasFreedWindowCapacity = nil, e.origin.hasFreedWindowCapacity || w.queue.GetTotalCost() > 0
 	}
 }
