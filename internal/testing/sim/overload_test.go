@@ -23,9 +23,14 @@ import (
 // runOnTopology calls script once every node serves.
 func runOnTopology(t *testing.T, name string, script func(*simulation)) {
 	t.Helper()
+	runSeedOnTopology(t, 1, name, script)
+}
+
+func runSeedOnTopology(t *testing.T, seed uint64, name string, script func(*simulation)) {
+	t.Helper()
 	network, err := wan.LoadTopology(name)
 	require.NoError(t, err)
-	result := runScript(1, getTraceOutput(), getTimingSettings(network), func(s *simulation) {
+	result := runScript(seed, getTraceOutput(), getTimingSettings(network), func(s *simulation) {
 		s.isHistoryIgnored = true
 		s.waitUntilServing()
 		script(s)

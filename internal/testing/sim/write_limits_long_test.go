@@ -30,14 +30,26 @@ func TestBulkLoadGetsNoOtherWriteRefused(t *testing.T) {
 	t.Parallel()
 	reserveLargeHeap(t)
 	runOnTopology(t, "world8", func(s *simulation) {
-		for _, n := range s.nodes {
-			n.cpuCosts = cpuCosts{perCall: 20 * time.Microsecond, perKiB: 100 * time.Microsecond}
-		}
-		writes := startOpenLoad(s, s.nodes, 200, 100)
-		writes.priority, startOpenLoad(s, s.nodes, 600, 64<<10).priority = command.PipelinedPriority, command.BulkPriority
-		s.runFor(8 * time.Second)
-		assert.Zero(t, writes.failureCount)
+		assert.Zero(t, countFailuresBesideBulkLoad(s))
 	})
+}
+
+func TestBulkLoadLeavesNoVoterBehind(t *testing.T) {
+	t.Parallel()
+	reserveLargeHeap(t)
+	runSeedOnTopology(t, 5, "world8", func(s *simulation) {
+		assert.Zero(knownissue.ExpectIntermittentFailure(t, "bulk-start-overloads-slow-cpus"), countFailuresBesideBulkLoad(s))
+	})
+}
+
+func countFailuresBesideBulkLoad(s *simulation) int {
+	for _, n := range s.nodes {
+		n.cpuCosts = cpuCosts{perCall: 20 * time.Microsecond, perKiB: 100 * time.Microsecond}
+	}
+	writes := startOpenLoad(s, s.nodes, 200, 100)
+	writes.priority, startOpenLoad(s, s.nodes, 600, 64<<10).priority = command.PipelinedPriority, command.BulkPriority
+	s.runFor(8 * time.Second)
+	return writes.failureCount
 }
 
 func TestWritesBeyondASlowUplinkAreRefused(t *testing.T) {
