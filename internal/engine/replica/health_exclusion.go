@@ -53,7 +53,7 @@ func (e *Engine) isAnswering(p *peer) bool {
 	return p.EchoAt != 0 && e.clock.now.Sub(p.lastReplyAt) < e.timing.Period
 }
 
-// voterRoundTrips summarizes the latest round trips, with their queueing, to the other voters that work.
+// voterRoundTrips summarizes the latest round trips, with their queueing, to the other voters that answer.
 type voterRoundTrips struct {
 	shortest, longest time.Duration
 	// lateCount counts those that exceed the voter's longest to a holder with grants, for which the lead has no margin.
@@ -62,12 +62,15 @@ type voterRoundTrips struct {
 
 func (e *Engine) summarizeVoterRoundTrips() (summary voterRoundTrips) {
 	for _, p := range e.peerList {
-		if p == e.self || p.subscribedRangeCount == 0 || !e.isAnswering(p) || p.health >= impaired {
+		if p == e.self || p.subscribedRangeCount == 0 || !e.isAnswering(p) {
 			continue
 		}
 		roundTrip := p.roundTrip.GetEstimate() + p.queueDelay
 		if summary.shortest == 0 || roundTrip < summary.shortest {
 			summary.shortest = roundTrip
+		}
+		if p.health >= impaired { // Its round trip can show that this node is not distant, but not that it is.
+			continue
 		}
 		summary.longest, summary.count = max(summary.longest, roundTrip), summary.count+1
 		if roundTrip > min(p.maxHolderRoundTrip+e.timing.GetRenewalInterval(), e.timing.GetMaxRoundTrip()) {
@@ -127,7 +130,8 @@ func (e *Engine) updateOwnExclusion(interval time.Duration) {
 	var cause policy.SlowCause
 	var answeringCount, excludingCount int
 	for _, p := range e.peerList {
-		if p.subscribedRangeCount > 0 && e.isAnswering(p) {
+		// A voter that is cut off lacks the reports of the other sites, so its own decision does not count.
+		if p.subscribedRangeCount > 0 && e.isAnswering(p) && (p != e.self || e.healthMonitor.isolatedSince == 0) {
 			if answeringCount++; p.exclusionCause != policy.NotSlow {
 				cause, excludingCount = p.exclusionCause, excludingCount+1
 			}

@@ -45,6 +45,25 @@ var exclusionScenarios = []scenario{
 			}
 		}
 	}},
+	{"distant-voter-excludes-no-other-voter", 3, 3, nil, func(s *simulation) {
+		// Node 1 stays impaired after its pauses, so node 2 is the only healthy voter that node 3 measures.
+		s.requireExclusionCount(1, 1)
+		s.runFor(2 * s.leasePeriod)
+		s.addSiteRoundTrip(s.getNode(2).site, 550*time.Millisecond, time.Hour)
+		s.runFor(2 * s.leasePeriod)
+		s.requireExclusion(2, "round_trip", false)
+		s.requireExclusion(3, "", true)
+	}},
+	{"isolated-voter-does-not-exclude-itself", 3, 2, nil, func(s *simulation) {
+		s.dropMessages(nodeIDs{3}, allNodes, transport.RaftChannel, transport.FeedChannel)
+		s.requireSuccess(s.startWrite(1, 0))
+		s.runFor(s.leasePeriod / 20)
+		s.isolateNode(3)
+		s.runFor(2 * s.leasePeriod)
+		if count := s.getNode(3).process.engine.GetStatus().ExclusionCount; count != 0 {
+			s.failf("exclusion", "node 3 has an ExclusionCount of %d, expected 0", count)
+		}
+	}},
 	{"common-lag-excludes-nobody", 3, 3, nil, func(s *simulation) {
 		s.stallFeeds(4, 5, 6)
 		for _, id := range (nodeIDs{4, 5, 6}) {
