@@ -49,6 +49,13 @@ Each cell has three alternating runs. The new build also let only the voters or 
 | | Failed checks there through the Go client | 15%, 0, 0 | 0, 0.8%, 0 |
 | | Failed checks of clients that stay | 1%, 0, 0 | 63%, 0, 36% |
 
-**Unexplained.** In the run with 71%, one of the three faults excluded nobody. With admission by one queue, three more CPU runs excluded the site, and still refused 47%, 46% and 0.
+**Busy CPUs.** In the run with 71%, one of the three faults excluded nobody. With admission by one queue, three more CPU runs excluded the site, and still refused 47%, 46% and 0.
 Simulations shared the CPUs during the first two. In the third, the voters' utilization reached 56%, against 38% with the same load and no fault.
-Either other processes overloaded the voters, or a node that catches up costs them that much. Only a quiet machine can tell.
+On a quiet machine, with 1,000 to 4,200 writes a second, admission by one queue refused no write in 18 runs. The earlier admission refused 4 to 22% in 5 of 18, all of them in one round of concurrent runs.
+
+## False exclusions
+
+| Fault on real processes | Effect | Change |
+|---|---|---|
+| Of three voters, one has paused recently, and another is 400 ms farther | The third measured only the distant one, and lost its grants. Reads of idle keys took up to 1.1 s | The shortest round trip includes impaired voters |
+| A voter's outbound packets are lost | It excluded itself 2.5 times a second | An isolated voter ignores its own decision |

@@ -65,6 +65,7 @@ var slowNodeScenarios = []scenario{
 		chosen.copiesPerSite = 2
 	}, func(s *simulation) {
 		s.requireExclusionCount(2, 16, 17)
+		s.requireSuccess(s.startCommand(s.getNode(16).process, s.slots[0], step{kind: getStep}))
 	}},
 	{"starved-voters-keep-their-leader", 3, 0, nil, func(s *simulation) {
 		s.requireExclusionCount(0, 1, 2, 3)
