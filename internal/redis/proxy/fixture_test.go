@@ -53,6 +53,8 @@ type fakeNode struct {
 	routesQueryCount atomic.Int32
 	// With isLoginRefused, the node has no majority and knows no password.
 	isLoginRefused atomic.Bool
+	// With lacksHighPriority, the node has release b1d367f.
+	lacksHighPriority atomic.Bool
 }
 
 // orderedConnection sends a fake node's own replies after the test's replies to the earlier commands.
@@ -115,6 +117,8 @@ func (n *fakeNode) serveConnection(socket net.Conn) {
 			connection.queueReply(encodeLines("+NORMAL"))
 		case strings.HasPrefix(received.text, "CLIENT ORIGIN"): // As in release b1d367f.
 			connection.queueReply(encodeLines("-ERR unknown subcommand"))
+		case received.text == "CLIENT PRIORITY HIGH" && n.lacksHighPriority.Load():
+			connection.queueReply(encodeLines("-ERR priority is 'HIGH', expected LOW or NORMAL"))
 		case isInHandshake && words[0] == "AUTH":
 			userName = words[1]
 			connection.queueReply(encodeLines("+OK"))

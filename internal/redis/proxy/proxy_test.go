@@ -236,6 +236,21 @@ func TestLowPriorityStaysWithItsClient(t *testing.T) {
 	}
 }
 
+func TestHighPriorityClientUsesNodesOfBothReleases(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	c.nodes[0].lacksHighPriority.Store(true)
+	client := c.connectClient("CLIENT PRIORITY HIGH")
+	c.nodes[1].expectCommands("CLIENT PRIORITY HIGH").sendReplies("+OK")
+	client.expectReplies("+OK")
+	for index, text := range []string{"SET bar 1", "SET foo 1"} {
+		client.sendCommands(text)
+		write := c.nodes[index].expectCommands(text)
+		require.Equal(t, index == 1, write.priority == "HIGH")
+		write.sendReplies("+OK")
+		client.expectReplies("+OK")
+	}
+}
+
 func TestReadBehindAWriteOfAnotherKeyGoesToTheNextNode(t *testing.T) {
 	c := startProxy(t, withoutHedging)
 	client := c.connectClient("SET bar 1", "GET bar", "GET {bar}2")

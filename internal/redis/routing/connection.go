@@ -113,6 +113,9 @@ func (c *connection) startTLS(getConfig func() (*tls.Config, error), address str
 	return nil
 }
 
+// errUnknownHighPriority is the reply of release b1d367f, at whose nodes the writes are ordinary.
+const errUnknownHighPriority = protocol.Error("ERR priority is 'HIGH', expected LOW or NORMAL")
+
 func (c *connection) runHandshake(key poolKey) error {
 	var commands [][]string
 	if key.identity.UserName != "" {
@@ -137,7 +140,7 @@ func (c *connection) runHandshake(key poolKey) error {
 	}
 	var reply protocol.Reply
 	for range commands {
-		if err := c.readResult(&reply); err != nil {
+		if err := c.readResult(&reply); err != nil && !errors.Is(err, errUnknownHighPriority) {
 			return fmt.Errorf("log in as user %q: %w", key.identity.UserName, err)
 		}
 	}
