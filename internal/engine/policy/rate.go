@@ -101,6 +101,8 @@ type rateController struct {
 	clusterUsage   usageMeter // Of all leaders.
 	// steadyUsage is the rate of ordinary writes that the nodes have carried without a queue.
 	steadyUsage float64
+	// steadyLeaderCount is the number of leaders that shared the ranges when steadyUsage was measured.
+	steadyLeaderCount int
 	// rise runs out of credit when the usage rises faster than the holders can report its effect.
 	rise         tokenBucket
 	marginEndsAt clock.Instant
@@ -163,6 +165,9 @@ func (c *rateController) finishRound(duration time.Duration, feedback Feedback, 
 	} else if !hasQueue && !feedback.HasBulkBacklog {
 		c.steadyUsage += (min(ordinary.getLast(), steadyHeadroom*c.steadyUsage) - c.steadyUsage) * getDecayWeight(feedback)
 	}
+	if !hasQueue {
+		c.steadyLeaderCount = feedback.LeaderCount
+	}
 	if c.limit != 0 {
 		c.increaseLimit(feedback.Utilization, hasQueue)
 	}
@@ -195,7 +200,14 @@ func getDecayWeight(feedback Feedback) float64 {
 	return min(feedback.Delay.Seconds()/steadyPeriod.Seconds(), 1)
 }
 
-func (c *rateController) getMinLimit() float64 { return max(steadyHeadroom*c.steadyUsage, minRate) }
+// getMinLimit includes the load of the ranges adopted from failed leaders, unless the congestion is general.
+func (c *rateController) getMinLimit(feedback Feedback) float64 {
+	usage := c.steadyUsage
+	if feedback.Congestion != GeneralCongestion && c.steadyLeaderCount > feedback.LeaderCount {
+		usage *= float64(c.steadyLeaderCount) / float64(max(feedback.LeaderCount, 1))
+	}
+	return max(steadyHeadroom*usage, minRate)
+}
 
 func (c *rateController) decreaseLimit(now clock.Instant, feedback Feedback) {
 	episode := &c.episode
@@ -211,9 +223,9 @@ func (c *rateController) decreaseLimit(now clock.Instant, feedback Feedback) {
 	ordinary := &c.usage[OrdinaryClass]
 	usage := min(max(ordinary.getPeak(), resumeShare*slices.Max(ordinary.rates[:])), c.getRate(OrdinaryClass))
 	// A leader below the mean of all leaders counts half of the difference too, so that their limits converge.
-	usage = max(usage, (usage+c.clusterUsage.getLast()/float64(max(feedback.LeaderCount, 1)))/2, c.getMinLimit())
+	usage = max(usage, (usage+c.clusterUsage.getLast()/float64(max(feedback.LeaderCount, 1)))/2, c.getMinLimit(feedback))
 	episode.usageSum, episode.decreaseCount, episode.lastDecreaseAt = episode.usageSum+usage, episode.decreaseCount+1, now
-	c.limit = max(decreaseFactor*min(usage, cmp.Or(c.limit, usage)), c.getMinLimit())
+	c.limit = max(decreaseFactor*min(usage, cmp.Or(c.limit, usage)), c.getMinLimit(feedback))
 }
 
 func (c *rateController) increaseLimit(utilization float64, hasQueue bool) {

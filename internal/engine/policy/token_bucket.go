@@ -11,6 +11,8 @@ const (
 	maxChargeDuration = MaxQueueDelay * 3 / 5
 	// urgentRate, in units per second, is about 500 small writes. It leaves half of minRate to ordinary writes.
 	urgentRate = minRate / 2
+	// lowUrgentRate is the demand up to which an origin may use the whole UrgentReserve of a leader.
+	lowUrgentRate = urgentRate / 5
 )
 
 // tokenBucket paces writes.
@@ -48,4 +50,18 @@ func (r *UrgentReserve) ReserveCost(now clock.Instant, cost Cost) bool {
 	}
 	r.bucket.credit -= cost
 	return true
+}
+
+// UrgentDemand measures the urgent writes of one origin, including those beyond the reserve. The zero value is ready.
+type UrgentDemand struct{ bucket tokenBucket }
+
+// ReserveCostForOrigin is ReserveCost for a reserve that origins share. One whose demand exceeds lowUrgentRate cannot use
+// the last half, so that it cannot displace the urgent writes of the others.
+func (r *UrgentReserve) ReserveCostForOrigin(now clock.Instant, cost Cost, demand *UrgentDemand) bool {
+	credit := demand.bucket.addCredit(now, lowUrgentRate, time.Second) - cost
+	demand.bucket.credit = max(credit, -lowUrgentRate)
+	if credit < 0 && r.bucket.addCredit(now, urgentRate, time.Second)-cost < urgentRate/2 {
+		return false
+	}
+	return r.ReserveCost(now, cost)
 }

@@ -33,7 +33,7 @@ func (v *voter) isDelayedByElection(p *proposal) bool {
 // ignored, which leaves its client uncertain, so its limit is higher.
 func (v *voter) reserveCapacity(p *proposal) bool {
 	e := v.replica.engine
-	p.isUrgent = p.request.IsUrgent && e.leadership.admission.Urgent.ReserveCost(e.clock.now, policy.GetCost(len(p.Payload)))
+	p.isUrgent = p.request.IsUrgent && e.leadership.admission.Urgent.ReserveCostForOrigin(e.clock.now, policy.GetCost(len(p.Payload)), &e.getPeer(p.OriginNode).urgentDemand)
 	if p.isUrgent || v.isDelayedByElection(p) {
 		return true
 	}

@@ -60,6 +60,7 @@ type peer struct {
 	isCongested, isCatchingUp bool
 
 	window       writeWindow
+	urgentDemand policy.UrgentDemand // Of the peer's proposals at this leader.
 	reference    clockReference
 	echoWaiters  []*replica         // Have writes that wait for the peer's next echo.
 	firstForward rangelog.RequestID // The first command that the peer's process forwarded to this one.
