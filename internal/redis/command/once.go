@@ -164,6 +164,7 @@ func (e *evaluation) storeOnceReply(o *operation) error {
 	if err := nested.runCommand(o); err != nil {
 		nested.reply = AppendError(nested.reply, err)
 	}
+	e.work = nested.work
 	if len(nested.reply) > MaxValueSize {
 		e.states[o.keyIndexes[0]] = previous
 		return protocol.NewLimitError("size of the reply record of ONCE", len(nested.reply), MaxValueSize)

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -49,6 +50,19 @@ func TestTransactionAboveWorkLimitChangesNothing(t *testing.T) {
 	require.Equal(t, "-"+errTooMuchWork.Error(), store.execute(t, request, testTime))
 	require.Empty(t, store)
 	require.Equal(t, maxWork+MaxValueSize, request.Evaluate([]storage.Record{{}}, testTime).Work)
+}
+
+func TestWorkLimitCountsCommandsNestedInOnce(t *testing.T) {
+	var commands [][][]byte
+	for index := range 2 * maxRewriteCount {
+		commands = append(commands, splitArguments(fmt.Sprintf("ONCE {a}%d 9 SETRANGE a 1048575 x", index)))
+	}
+	request, err := ParseTransaction(2, nil, commands)
+	require.NoError(t, err)
+	outcome := request.Evaluate(make([]storage.Record, len(request.Keys)), testTime)
+	require.Equal(t, maxWork+MaxValueSize, outcome.Work)
+	require.Equal(t, AppendError(nil, errTooMuchWork), outcome.Reply)
+	require.Empty(t, outcome.Writes)
 }
 
 func TestNewReadInTransactionNeedsVersion9(t *testing.T) {
