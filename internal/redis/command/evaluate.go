@@ -36,11 +36,11 @@ func GetValueSize(records []storage.Record) (size int) {
 	return size
 }
 
-// GetReferencedValueSize is GetValueSize for the records of r.Keys, but counts a key each time that the request names it.
+// GetReferencedValueSize is GetValueSize for the records of r.Keys, but counts a value each time that the reply may repeat it.
 func (r *Request) GetReferencedValueSize(records []storage.Record) (size int) {
 	for index := range r.operations {
 		for _, keyIndex := range r.operations[index].keyIndexes {
-			size += len(records[keyIndex].Value)
+			size += r.operations[index].spec.getRepeatedSize(r.operations[index].arguments, &records[keyIndex])
 		}
 	}
 	return size

@@ -42,6 +42,19 @@ func (p fieldParts) appendField(reply []byte, hash hashvalue.Hash, index int) []
 	return reply
 }
 
+func (p fieldParts) measureFields(hash hashvalue.Hash, indexes []int) (size int) {
+	for _, index := range indexes {
+		name, value := hash.GetField(index)
+		if p.hasName {
+			size += len(name)
+		}
+		if p.hasValue {
+			size += len(value)
+		}
+	}
+	return size
+}
+
 func appendFieldValue(reply []byte, protocolVersion int, hash hashvalue.Hash, name []byte) []byte {
 	if value, isFound := hash.FindValue(name); isFound {
 		return AppendBulk(reply, value)
@@ -58,11 +71,22 @@ func readFieldValue(reply []byte, protocolVersion int, arguments [][]byte, recor
 	return appendFieldValue(reply, protocolVersion, records[0].Value, arguments[2])
 }
 
+func measureFieldValues(hash hashvalue.Hash, names [][]byte) (size int) {
+	for _, name := range names {
+		value, _ := hash.FindValue(name)
+		size += len(value)
+	}
+	return size
+}
+
 func readFieldValues(reply []byte, protocolVersion int, arguments [][]byte, records []storage.Record, _ clock.Interval) []byte {
-	maxSize := len(reply) + MaxReplySize
-	reply = AppendArrayHeader(reply, len(arguments)-2)
-	for index := 2; index < len(arguments) && len(reply) <= maxSize; index++ {
-		reply = appendFieldValue(reply, protocolVersion, records[0].Value, arguments[index])
+	hash, names, size := hashvalue.Hash(records[0].Value), arguments[2:], 0
+	if len(hash)*len(names) > MaxValueSize { // A small reply is not worth a second lookup of each name.
+		size = measureFieldValues(hash, names)
+	}
+	reply, isWithinLimit := beginValueArray(reply, len(names), size)
+	for index := 0; isWithinLimit && index < len(names); index++ {
+		reply = appendFieldValue(reply, protocolVersion, hash, names[index])
 	}
 	return reply
 }
@@ -126,14 +150,13 @@ func readRandomFields(reply []byte, protocolVersion int, arguments [][]byte, rec
 	if err != nil {
 		return AppendError(reply, err)
 	}
-	indexes, maxSize := drawIndexes(random, fieldCount, int(min(count, int64(fieldCount)))), len(reply)+MaxReplySize
-	hasPairs := parts.hasValue && protocolVersion == 3
-	if hasPairs {
-		reply = AppendArrayHeader(reply, len(indexes))
-	} else {
-		reply = AppendArrayHeader(reply, parts.countElements(len(indexes)))
+	indexes := drawIndexes(random, fieldCount, int(min(count, int64(fieldCount))))
+	hasPairs, elementCount := parts.hasValue && protocolVersion == 3, len(indexes)
+	if !hasPairs {
+		elementCount = parts.countElements(len(indexes))
 	}
-	for ; len(indexes) > 0 && len(reply) <= maxSize; indexes = indexes[1:] {
+	reply, isWithinLimit := beginValueArray(reply, elementCount, parts.measureFields(hash, indexes))
+	for ; isWithinLimit && len(indexes) > 0; indexes = indexes[1:] {
 		if hasPairs {
 			reply = AppendArrayHeader(reply, 2)
 		}

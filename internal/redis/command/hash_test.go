@@ -1,11 +1,14 @@
 package command
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/redis/hashvalue"
@@ -143,5 +146,25 @@ func BenchmarkHashCommands(b *testing.B) {
 				write.Evaluate(records, testTime)
 			}
 		})
+	}
+}
+
+func TestReplyThatRepeatsFieldsHasBoundedMemory(t *testing.T) {
+	hash := hashvalue.Build([]hashvalue.Field{{Name: []byte("f"), Value: make([]byte, 1_000_000)}})
+	records := []storage.Record{{Value: hash, Exists: true, Encoding: storage.PlainHash}}
+	assert.False(t, parseLine(t, "HMGET h f absent other").MayRepeatLargeValue(records))
+	for _, repeatCount := range []int{15, 17} {
+		for _, line := range []string{"HMGET h" + strings.Repeat(" f", repeatCount), fmt.Sprintf("HRANDFIELD h -%d WITHVALUES", repeatCount)} {
+			request := parseLine(t, line)
+			assert.InEpsilon(t, repeatCount*len(hash), request.GetReferencedValueSize(records), 0.001, line)
+			assert.True(t, request.MayRepeatLargeValue(records), line)
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			reply := request.Evaluate(records, testTime).Reply
+			runtime.ReadMemStats(&after)
+			assert.Equal(t, repeatCount == 17, bytes.HasPrefix(reply, []byte("-ERR reply size")), line)
+			// With the race detector, slices.Grow allocates twice.
+			assert.Less(t, int(after.TotalAlloc-before.TotalAlloc), 2*len(reply)+MaxValueSize, "bytes allocated by %s", line)
+		}
 	}
 }

@@ -22,12 +22,20 @@ func readValue(reply []byte, protocolVersion int, _ [][]byte, records []storage.
 	return appendValue(reply, protocolVersion, &records[0])
 }
 
-func readValues(reply []byte, protocolVersion int, _ [][]byte, records []storage.Record, _ clock.Interval) []byte {
-	size := GetValueSize(records)
-	if size > MaxReplySize {
-		return AppendError(reply, protocol.NewLimitError("reply size", size, MaxReplySize))
+// beginValueArray appends the header of an array and allocates its elements, whose values have valueSize bytes in total.
+// Above MaxReplySize it appends an error instead.
+func beginValueArray(reply []byte, elementCount, valueSize int) (_ []byte, isWithinLimit bool) {
+	if valueSize > MaxReplySize {
+		return AppendError(reply, protocol.NewLimitError("reply size", valueSize, MaxReplySize)), false
 	}
-	reply = AppendArrayHeader(slices.Grow(reply, size+16*len(records)), len(records))
+	return AppendArrayHeader(slices.Grow(reply, valueSize+16*elementCount), elementCount), true
+}
+
+func readValues(reply []byte, protocolVersion int, _ [][]byte, records []storage.Record, _ clock.Interval) []byte {
+	reply, isWithinLimit := beginValueArray(reply, len(records), GetValueSize(records))
+	if !isWithinLimit {
+		return reply
+	}
 	for index := range records {
 		if records[index].Encoding == storage.PlainString {
 			reply = appendValue(reply, protocolVersion, &records[index])

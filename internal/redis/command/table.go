@@ -41,7 +41,6 @@ const (
 )
 
 // readFunction appends the reply to arguments, which start with the command's name, given one record per key argument.
-// It may stop once it has appended more than MaxReplySize, so the caller must discard such a reply.
 type readFunction func(reply []byte, protocol int, arguments [][]byte, records []storage.Record, now clock.Interval) []byte
 
 // Spec describes a command. A command without keys is executed by the server.

@@ -169,6 +169,9 @@ func (c *connection) readLocally(spec *command.Spec, arguments [][]byte) (isServ
 		}
 		start, slot = end, nextSlot
 	}
+	if spec.MayRepeatLargeValue(arguments, records) {
+		return false
+	}
 	c.output = spec.AppendReadReply(c.output, c.protocol, arguments, records, now)
 	c.pipeline.localReadCount.Add(1)
 	if !startedAt.IsZero() {
@@ -191,7 +194,7 @@ func (c *connection) evaluateLocally(request *command.Request) []byte {
 	records := slices.Grow(c.records[:0], len(request.Keys))[:len(request.Keys)]
 	c.values = c.values[:0]
 	now, isServed := c.pipeline.readLocal(request.Slot, request.Keys, records, &c.values)
-	if !isServed || request.WatchesExpiredKey(records) {
+	if !isServed || request.WatchesExpiredKey(records) || request.MayRepeatLargeValue(records) {
 		return nil
 	}
 	c.pipeline.localReadCount.Add(1)

@@ -12,7 +12,7 @@ import (
 )
 
 func TestPrefetchCoversConsecutiveReads(t *testing.T) {
-	input := protocol.EncodePipeline("GETRANGE a 0 1", "MGET b c", "MEMORY USAGE d", "MEMORY USAGE", "SET e 1", "GET f", "MGET"+strings.Repeat(" g", MaxPrefetchCount),
+	input := protocol.EncodePipeline("GETRANGE a 0 1", "MGET b c", "TTL d", "MEMORY USAGE m", "MEMORY USAGE", "SET e 1", "GET f", "MGET"+strings.Repeat(" g", MaxPrefetchCount),
 		"MGET"+strings.Repeat(" h", MaxPrefetchCount+1), "GET i")
 	var batches []string
 	options := Options{PrefetchKeys: func(_ []topology.Slot, keys, _ [][]byte) { batches = append(batches, string(bytes.Join(keys, nil))) }}
@@ -27,5 +27,5 @@ func TestPrefetchCoversConsecutiveReads(t *testing.T) {
 			require.Equal(t, topology.HashSlot(key), lookahead.getSlot(index, key))
 		}
 	}
-	require.Equal(t, []string{"abcd", "f", strings.Repeat("g", MaxPrefetchCount), "i"}, batches)
+	require.Equal(t, []string{"abcdm", "f", strings.Repeat("g", MaxPrefetchCount), "i"}, batches)
 }
