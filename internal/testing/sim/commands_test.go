@@ -9,7 +9,10 @@ import (
 )
 
 func TestEveryCommandWithKeysHasForm(t *testing.T) {
-	templates := slices.Clone(sequentialTemplates)
+	// Only a command of cluster version 9 may lack a form for concurrent clients.
+	templates := slices.DeleteFunc(slices.Clone(sequentialTemplates), func(template string) bool {
+		return command.FindSpec([]byte(strings.Fields(template)[0])).Flags&command.FlagVersion9 == 0
+	})
 	for _, form := range commandForms {
 		templates = append(templates, form.Template)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/leasekv/leasekv/internal/core/lineage"
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // useLongGrants makes a grant last over a second, and every delay negligible.
@@ -432,6 +433,16 @@ var snapshotScenarios = []scenario{
 		s.startCommand(s.getNode(1).process, s.slots[0], step{kind: deleteStep})
 		s.runFor(2 * time.Second)
 		s.getNode(1).disk.store.PurgeTombstones()
+	}},
+	{"snapshot-changes-types", 1, 1, useSnapshots, func(s *simulation) {
+		client := sequentialClient{simulation: s, records: map[string]storage.Record{}}
+		client.runCommands(1, "HSET first a 1", "SET second 2")
+		s.isolateNode(2)
+		client.runCommands(1, "SET first 3", "DEL second", "HSET second b 4")
+		s.runFor(2 * time.Second)
+		s.healLinks()
+		s.waitUntilServing()
+		client.runCommands(2, "GET first", "HGETALL second")
 	}},
 	{"copy-arrives-during-forward", 3, 1, nil, func(s *simulation) {
 		s.addLinkFault(time.Second, linkFault{isStalled: true, isAffected: func(_, _ *node, channel transport.Channel) bool {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/storage"
 )
@@ -40,6 +41,11 @@ func (c *sequentialClient) startNextCommand() {
 	if command.FindSpec([]byte(strings.Fields(line)[0])).Flags&command.FlagWrite != 0 {
 		line = fmt.Sprintf("ONCE {s}%d 86400 %s", c.answeredCount, line)
 	}
+	c.repeatCommand(line, c.answeredCount, c.evaluateCommand(line))
+}
+
+// evaluateCommand applies line to records, and returns the expected reply.
+func (c *sequentialClient) evaluateCommand(line string) []byte {
 	request := c.parseRequest(line)
 	var records []storage.Record
 	for _, key := range request.Keys {
@@ -49,7 +55,26 @@ func (c *sequentialClient) startNextCommand() {
 	for _, write := range expected.Writes {
 		c.records[string(write.Key)] = write.Record
 	}
-	c.repeatCommand(line, c.answeredCount, request.ConvertReply(expected.Reply))
+	return request.ConvertReply(expected.Reply)
+}
+
+// runCommands submits each of lines once at nodeID, and waits for its reply.
+func (c *sequentialClient) runCommands(nodeID topology.NodeID, lines ...string) {
+	for _, line := range lines {
+		var reply []byte
+		p, request := c.getNode(nodeID).process, c.parseRequest(line)
+		p.callEngine(localSource, func() {
+			p.engine.Submit(request, func(received []byte, _ bool) { reply = request.ConvertReply(received) })
+		})
+		c.runUntil(func() bool { return reply != nil })
+		c.requireReply(line, nodeID, reply, c.evaluateCommand(line))
+	}
+}
+
+func (c *sequentialClient) requireReply(line string, nodeID topology.NodeID, reply, expectedReply []byte) {
+	if !bytes.Equal(reply, expectedReply) {
+		c.failf("wrong-reply", "%s at node %d has the reply %q, expected %q", line, nodeID, reply, expectedReply)
+	}
 }
 
 func (c *sequentialClient) parseRequest(line string) *command.Request {
@@ -72,9 +97,7 @@ func (c *sequentialClient) repeatCommand(line string, commandIndex int, expected
 			if reply = request.ConvertReply(reply); c.answeredCount != commandIndex || classifyReply(string(reply)) != succeeded {
 				return
 			}
-			if !bytes.Equal(reply, expectedReply) {
-				c.failf("wrong-reply", "%s at node %d has the reply %q, expected %q", line, p.node.id, reply, expectedReply)
-			}
+			c.requireReply(line, p.node.id, reply, expectedReply)
 			c.answeredCount++
 			c.schedule(c.commandInterval, c.startNextCommand)
 		})
