@@ -26,10 +26,10 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 ## Overload and slow machines
 
 - [One admission queue that starts open](admission-queue.md)
+- [Excluding a holder that cannot keep up](exclusion.md)
 - [Admission by transit delay](admission.md)
 - [Overload](overload.md)
 - [A slow machine must delay no other site](slow-machines.md)
-- [Excluding a holder that cannot keep up](exclusion.md)
 - [One client's traffic hurts only itself](client-isolation.md)
 - [Running out of capacity](capacity.md)
 - [One diagnosis](health.md)
@@ -37,13 +37,14 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 ## Clients
 
 - [The Go client](go-client.md)
-- [Hashes](hashes.md)
 - [Hiding a slow node from its own site](proxy.md)
 - [One deadline for each write](write-deadline.md)
 - [Resent and abandoned writes](request-identity.md)
 - [A debit happens once](once.md)
 - [SCAN, cluster clients and WATCH](scan.md)
 - [Why nodes do not refuse clients with old slot maps](slot-map-assumptions.md)
+- [The proxy on package routing](proxy-routing.md)
+- [Hashes](hashes.md)
 
 ## Recovery and membership
 
@@ -96,10 +97,10 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 
 ## Testing and code structure
 
-- [Source layout](source-layout.md)
 - [Deterministic simulator](simulator.md)
 - [Fault testing with real processes](fault-testing.md)
 - [Disk faults and membership changes in the fault suite](disk-faults.md)
 - [An independent check of the recovery, membership and clock promises](promise-check.md)
 - [State of the known issues](known-issues.md)
 - [Open leads](open-leads.md)
+- [Source layout](source-layout.md)

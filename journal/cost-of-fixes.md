@@ -61,3 +61,17 @@ go test -tags long ./internal/testing/e2e -timeout 30m -run TestLargeStoreKeepsE
 At 5649869, three voters and an edge site with 1.1 million cards of 2 KB answered 68 million checked reads beside 6.8 million overwrites, deletes and expiring writes.
 After a rolling restart, a crash of all nodes and a replaced disk, every key was right at every site.
 It also passed at b7ed943, with 58 million checked reads.
+
+## At 56898eb6, against b1d367f
+
+The same method. This commit has deadlines from arrival, the site lease, the admission queue, the exclusion of slow holders and hashes, and `*:freeze` is urgent. No request failed.
+The costs of the single changes were not separated, because their sum is within the range of the runs, apart from the voters' memory.
+
+| | b1d367f | 56898eb6 |
+|---|---|---|
+| Check p99 at the worst site, ms | 2.14, 1.94, 1.97 | 1.92, 1.98, 1.94 |
+| Write p50; p99, ms | 524; 614 | 524; 614 |
+| Cores of the median voter | 0.452, 0.445, 0.437 | 0.453, 0.421, 0.448 |
+| Its resident MB | 486, 483, 465 | 525, 529, 529 |
+| Thousands of writes a second, 1,500 in flight | 48.7, 51.2, 46.2 | 47.6, 50.3, 50.8 |
+| µs of CPU a write | 72, 59, 65 | 62, 66, 60 |

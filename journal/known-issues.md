@@ -1,6 +1,6 @@
 # State of the known issues
 
-The [README](../docs/known-issues.md) describes each issue. A state concerns what is still open, as its journal file records it.
+[docs/known-issues.md](../docs/known-issues.md) describes each issue. A state concerns what is still open, as its journal file records it.
 
 | State | Meaning |
 |---|---|
@@ -8,6 +8,12 @@ The [README](../docs/known-issues.md) describes each issue. A state concerns wha
 | No fix possible | An argument, not a formal proof, shows executions that no process can tell apart, or that no new code runs |
 | Argued only | Designs were rejected without being built |
 | No attempt | Nothing was built for what remains |
+
+## Lost writes
+
+| Issue and journal file | Expected failure | State | Note |
+|---|---|---|---|
+| [`paused-leader-reorders-writes`](bugs/write-outlives-machine-pause.md) | `TestPausedLeaderRefusesWriteInTransit` | Argued only | The known fix adds a round trip to the writes of busy keys |
 
 ## Outages
 
@@ -35,9 +41,10 @@ The [README](../docs/known-issues.md) describes each issue. A state concerns wha
 |---|---|---|---|
 | [`full-index-refuses-overwrites`](bugs/full-index-refuses-overwrites.md) | `TestFullIndexRefusesNoOverwrite` | Attempt failed |  |
 | [`bulk-expire-gets-no-backpressure`](bugs/bulk-expire-gets-no-backpressure.md) | `TestBulkPipelineOfSmallCommandsOutlastsSlowAdmission` | Attempt failed | A window let writes outlive their client |
-| [`bulk-load-fails-other-writes`](bugs/slow-link-collapse.md) | `TestBulkLoadGetsNoOtherWriteRefused` | Attempt failed | Partly fixed |
 | [`backlog-counts-toward-timeout`](bugs/restore-times-out-during-backlog.md) | `TestOperationThatTheClusterAnswersDoesNotTimeOut` | No attempt | The failovers have no test |
 | [`timeout-waits-for-silent-node`](bugs/changes-timeout-ends-late.md) | `TestConnectToSilentNodeEndsAtTimeout`, `TestExportFromSilentNodeEndsAtTimeout` | Attempt failed | The fix was undone |
-| [`proxy-discards-large-replies`](bugs/proxy-discards-large-replies.md) | `TestLargeReadsBehindAWriteOfTheirSlotSucceed` | Attempt failed | Partly fixed |
+| [`proxy-discards-large-replies`](bugs/proxy-discards-large-replies.md) | `TestLargeReadsBetweenWritesOfTheirSlotSucceed` | Attempt failed | Partly fixed |
 | [`proxy-large-reads-exceed-answer-timeout`](bugs/concurrent-large-reads-time-out.md) | `TestReadsBehindASlowTransferOfLargeRepliesWaitForIt` | Argued only | The alternative is the refusal that this wait replaced |
 | [`copy-of-running-voter-fails`](bugs/copy-of-running-voter-fails.md) | `TestCopySucceedsDuringStampRenewal` | Attempt failed | Three forms, in a prototype outside the product |
+| `proxy-watch-burst-fails` | `TestWatchThatWaitsToDialTakesAnIdleLink` | No attempt |  |
+| `client-transaction-refuses-large-reply` | `TestTransactionReturnsLargestValue` | No attempt |  |

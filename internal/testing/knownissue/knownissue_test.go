@@ -5,6 +5,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -64,4 +65,8 @@ func TestMarkersAgreeWithKnownIssuesPage(t *testing.T) {
 	page, err := fs.ReadFile(repository, "docs/known-issues.md")
 	require.NoError(t, err)
 	require.ElementsMatch(t, slices.Compact(markerNames), findNames("(?m)^(?:-|###) `([a-z0-9-]+)`", string(page)), "list A has the markers, and list B the entries of docs/known-issues.md")
+
+	readme, err := fs.ReadFile(repository, "README.md")
+	require.NoError(t, err)
+	require.Equal(t, []string{strconv.Itoa(strings.Count(string(page), "\n### "))}, findNames(`lists (\d+) open bugs`, string(readme)), "the count in README.md")
 }
