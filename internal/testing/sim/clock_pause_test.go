@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/network/transport"
 )
 
 // pauseMachine pauses the node together with its clocks, and the platform does not report it. duringPause must return
@@ -37,6 +39,26 @@ func (s *simulation) requireClockPauseCounts() {
 			s.failf("clock-status", "node %d reports %d pauses, expected %d", p.node.id, count, p.clockPauseCount)
 		}
 	}
+}
+
+func isLeaseReply(channel transport.Channel, payload []byte) bool {
+	return channel == transport.LeaseChannel && len(payload) > 0 && message.Kind(payload[0]) == message.LeaseReplyKind
+}
+
+// runUntilLeaseReply delivers one lease reply of sender to receiver, and drops the later ones until healLinks.
+func (s *simulation) runUntilLeaseReply(sender, receiver topology.NodeID) {
+	var arrivalTime time.Duration
+	s.addLinkFault(s.getConvergenceTimeout(), linkFault{isLost: func(from, to *node, channel transport.Channel, payload []byte) bool {
+		if !isLeaseReply(channel, payload) || to.id != receiver || from.id != sender {
+			return false
+		}
+		if arrivalTime != 0 {
+			return true
+		}
+		arrivalTime = s.now + s.getLink(from, to).latency + s.jitter
+		return false
+	}})
+	s.runUntil(func() bool { return arrivalTime != 0 && s.now > arrivalTime })
 }
 
 var clockPauseScenarios = []scenario{
@@ -74,6 +96,44 @@ var clockPauseScenarios = []scenario{
 		s.runUntil(func() bool { return s.getNode(2).process.engine.GetStatus().LeasedRangeCount == 0 })
 		s.runFor(30 * time.Millisecond) // The first reply of the new stream has arrived, and the next tick has not run.
 		s.enableProbes(2)
+	}},
+	// No reply of a new voter process reveals the pause, so the first one must replace the quorum estimate.
+	{"machine-pause-outlasts-voter-process", 1, 1, nil, func(s *simulation) {
+		for range 3 { // A tick between the reply and the probe also replaces the estimate.
+			s.pauseMachine(2, 3*s.leasePeriod, func() {
+				s.isolateNode(2)
+				s.restartNode(s.getNode(1), time.Millisecond)
+			})
+			s.healLinks()
+			s.runUntilLeaseReply(1, 2)
+			s.enableProbes(2)
+			s.healLinks()
+			s.repeatWrites(2, time.Second)
+		}
+	}},
+	// The first reply of a new voter process has a cover but no grant, and must not validate a grant from before the pause.
+	{"machine-pause-outlasts-follower-process", 3, 1, nil, func(s *simulation) {
+		// The cover's base includes the roster entries of the restart. Node 4 receives them unless the follower is its feed source.
+		for _, follower := range (nodeIDs{2, 3}) {
+			s.hasWrongClocks = true // The reply of one voter does not correct the quorum estimate.
+			s.pauseMachine(4, 3*s.leasePeriod, func() {
+				s.dropMessages(nodeIDs{4}, allNodes, transport.LeaseChannel)
+				s.restartNode(s.getNode(follower), time.Millisecond)
+			})
+			s.healLinks()
+			// A reply of another voter would reveal the pause. The followers' stream resets leave only the grant of node 1.
+			s.dropMessages(nodeIDs{4}, nodeIDs{1})
+			s.addLinkFault(s.getConvergenceTimeout(), linkFault{isLost: func(from, to *node, channel transport.Channel, payload []byte) bool {
+				return from.id != follower && to.id == 4 && isLeaseReply(channel, payload)
+			}})
+			s.runUntilLeaseReply(follower, 4)
+			s.runFor(2 * (s.maxLatency + s.jitter)) // The other follower's stream reset has arrived.
+			s.isolateNode(4)
+			s.enableProbes(4)
+			s.repeatWrites(1, s.leasePeriod)
+			s.healLinks()
+			s.waitUntilServing()
+		}
 	}},
 	{"voter-suspend-is-no-pause-of-holders", 3, 1, nil, func(s *simulation) {
 		s.suspendProcess(s.getNode(2).process, 10*time.Millisecond, 2*time.Second)
