@@ -16,11 +16,12 @@ var renewalScenarios = []scenario{
 		s.stallRecordLoads(s.runUntilRenewalTime() - 50*time.Millisecond)
 		s.requireReply(s.startTemplate(4, "PERSIST key"), formatInteger(1))
 	}},
-	{"renewal-queued-past-deadline", 3, 2, useScheduledWrites, func(s *simulation) {
-		s.stallRecordLoads(s.runUntilRenewalTime() + 300*time.Millisecond)
-		s.scheduleAfterDeadline(func() { s.startWrite(5, 1) }) // It needs no record, so it could overtake the renewal.
-		s.requireReply(s.startTemplate(4, "PERSIST key"), formatInteger(1))
-	}},
+	{"renewal-queued-past-deadline", 3, 2, useScheduledWrites, (*simulation).runRenewalQueuedPastDeadline},
+	{"late-renewal-blocks-other-slot", 3, 2, func(chosen *settings) {
+		// Every waiting proposal blocks its own slot, but only a late renewal blocks the other slots of its range.
+		useScheduledWrites(chosen)
+		chosen.rangeCount, chosen.slotCount = 1, 2
+	}, (*simulation).runRenewalQueuedPastDeadline},
 	{"renewal-survives-slow-election", 3, 2, useScheduledWrites, func(s *simulation) {
 		s.runUntilRenewalTime()
 		s.crashNode(s.getNode(1))
@@ -111,6 +112,14 @@ func (s *simulation) scheduleAfterDeadline(run func()) {
 // stallRecordLoads keeps node 1 from evaluating conditional writes, and from finding expired keys.
 func (s *simulation) stallRecordLoads(until time.Duration) {
 	s.getNode(1).diskStalledUntil[replica.ReadQueue] = until
+}
+
+// runRenewalQueuedPastDeadline requires that a renewal in the first slot succeeds, although a write to the last slot
+// arrives after the deadline, while the renewal's record is still loading.
+func (s *simulation) runRenewalQueuedPastDeadline() {
+	s.stallRecordLoads(s.runUntilRenewalTime() + 300*time.Millisecond)
+	s.scheduleAfterDeadline(func() { s.startWrite(5, 1) }) // It needs no record, so it could overtake the renewal.
+	s.requireReply(s.startTemplate(4, "PERSIST key"), formatInteger(1))
 }
 
 // runRenewalBehindLaterWrite loses a renewal until the log has a write that began after the deadline. checkRenewals then
