@@ -121,7 +121,14 @@ func (v *voter) hasEnoughConfirmers() bool {
 	if e.grants.siteLeases.quorum == 0 {
 		return true
 	}
-	voters := slices.Concat(v.appliedVoters, e.cluster.GetVoters(r.id))
+	// A node gets no Raft entries before its addition, so its log can name voters that have left and never confirm. Its copy has the later set.
+	return r.hasConfirmersFor(v.appliedVoters) ||
+		r.state.IsLoaded && v.isAwaitingAddition() && v.appliedIndex < r.state.Log.GetLastIndex() && r.hasConfirmersFor(r.getVoters())
+}
+
+func (r *replica) hasConfirmersFor(committedVoters []topology.NodeID) bool {
+	e := r.engine
+	voters := slices.Concat(committedVoters, e.cluster.GetVoters(r.id))
 	isSilent := func(id topology.NodeID) bool { return id != e.self.id && !r.isConfirmer(r.findSubscriber(id)) }
 	return !slices.ContainsFunc(voters, isSilent) || r.hasConfirmingSites(voters)
 }

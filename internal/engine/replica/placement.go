@@ -84,6 +84,9 @@ func (r *replica) isLeaving() bool { return !r.isPlaced && r.voter == nil }
 func (r *replica) reconcileSubscriptions() {
 	e := r.engine
 	r.updateVoterRole()
+	if r.isVoting() && !slices.Contains(r.voter.appliedVoters, e.self.id) {
+		r.updateSiteLease() // Until its addition, the lease depends on the voter set of the copy.
+	}
 	var voters []topology.NodeID
 	var flags message.SubscriptionFlags
 	if r.state.IsLoaded && r.state.IsCopyInEpoch() {
