@@ -56,3 +56,8 @@ at the next failure of a voter, until the command runs again.
 ## Tests
 
 Twelve scenarios and eight mutations, `r12-*`. `TestSiteLeaseSeeds` runs the random faults in clusters that have the lease, and random partitions that are declared destroyed; 1,000 seeds passed.
+
+## A new voter with an old Raft log
+
+In seed 688 a voter move never ended. The leader adds a node only once it covers the range, and that needs its site lease. The node gets no Raft entries before its addition, so it kept asking for the confirmations of the old voter set in its log.
+Until its addition, a node now also accepts the later set of its copy. Keeping both alternatives changes no run in which the old set confirms.
