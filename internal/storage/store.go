@@ -15,6 +15,9 @@ var ErrInterrupted = errors.New("the wait for capacity was interrupted")
 // ErrRepairPending reports that TryGet has met a damaged record, which the store repairs in the background.
 var ErrRepairPending = errors.New("the record is damaged, and its repair is pending")
 
+// ErrNotCached reports that GetCached could return the record only after a wait.
+var ErrNotCached = errors.New("the record is not in memory")
+
 // ErrCursorOutdated reports that a cursor has met a damaged record that an update or a purge has removed. A new cursor does not meet it.
 var ErrCursorOutdated = errors.New("a damaged record was replaced after the cursor was opened")
 
@@ -96,6 +99,8 @@ type Store interface {
 	Get(rangeID topology.RangeID, key, buffer []byte) (Record, []byte, error)
 	// TryGet is Get, but returns ErrRepairPending instead of waiting for another node's copy of a damaged record.
 	TryGet(rangeID topology.RangeID, key, buffer []byte) (Record, []byte, error)
+	// GetCached is Get, but returns ErrNotCached instead of waiting for the disk, a lock or a repair. It may start the disk read.
+	GetCached(rangeID topology.RangeID, key, buffer []byte) (Record, []byte, error)
 	// Apply stores the updates without waiting for durability. It retains none of their memory.
 	Apply(updates []Update) error
 	// Sync makes every completed Apply durable.

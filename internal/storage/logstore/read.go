@@ -14,6 +14,15 @@ import (
 	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
+// readMode is what a read may wait for.
+type readMode uint8
+
+const (
+	nonBlocking readMode = iota
+	blocksOnDisk
+	blocksOnRepair
+)
+
 // findRecord returns the current location of key, and the segment if that is a value. If it is not, the version is
 // that of the tombstone or the tombstone floor.
 func (s *Store) findRecord(rangeID topology.RangeID, key index.Fingerprint) (source record.Location, holder *segment, version uint64) {
@@ -42,11 +51,11 @@ func (s *Store) findRecord(rangeID topology.RangeID, key index.Fingerprint) (sou
 // readCurrent reads the value record of key from the disk, into the spare capacity of buffer.
 // The result is nil if key does not exist; write then holds only the version.
 func (s *Store) readCurrent(rangeID topology.RangeID, key index.Fingerprint, buffer *[]byte, write *storage.Write) (record.Record, record.LogAddress, error) {
-	return s.readCurrentRecord(rangeID, key, buffer, write, true)
+	return s.readCurrentRecord(rangeID, key, buffer, write, blocksOnRepair)
 }
 
-// readCurrentRecord leaves the repair of a damaged record to the background, unless waitsForRepair is set.
-func (s *Store) readCurrentRecord(rangeID topology.RangeID, key index.Fingerprint, buffer *[]byte, write *storage.Write, waitsForRepair bool) (record.Record, record.LogAddress, error) {
+// readCurrentRecord leaves the repair of a damaged record to the background, unless mode is blocksOnRepair.
+func (s *Store) readCurrentRecord(rangeID topology.RangeID, key index.Fingerprint, buffer *[]byte, write *storage.Write, mode readMode) (record.Record, record.LogAddress, error) {
 	for {
 		source, holder, version := s.findRecord(rangeID, key)
 		if holder == nil {
@@ -55,11 +64,14 @@ func (s *Store) readCurrentRecord(rangeID topology.RangeID, key index.Fingerprin
 		}
 		*buffer = slices.Grow(*buffer, source.GetSize())
 		encoded := record.Record((*buffer)[len(*buffer):][:source.GetSize()])
+		if mode == nonBlocking {
+			return encoded, holder.getAddress(source.GetOffset()), s.readCachedWrite(rangeID, holder, source, encoded, write)
+		}
 		err := s.readWrite(rangeID, holder, source, encoded, write)
 		if errors.Is(err, fs.ErrClosed) && s.segmentTable[holder.segmentIndex].Load() != holder {
 			continue // Garbage collection has moved the record.
 		}
-		if !waitsForRepair && errors.Is(err, storage.ErrCorrupt) {
+		if mode != blocksOnRepair && errors.Is(err, storage.ErrCorrupt) {
 			s.startRepair(indexKey{rangeID, key})
 			return nil, 0, storage.ErrRepairPending
 		}
@@ -75,25 +87,35 @@ func (s *Store) readCurrentRecord(rangeID topology.RangeID, key index.Fingerprin
 // Get implements storage.Store. It takes no lock for a small record, and reads at most one record unless it races with the deletion
 // of a segment. It may overwrite the spare capacity of buffer, and allocates only to extend that.
 func (s *Store) Get(rangeID topology.RangeID, key, buffer []byte) (storage.Record, []byte, error) {
-	return s.getRecord(rangeID, key, buffer, true)
+	return s.getRecord(rangeID, key, buffer, blocksOnRepair)
 }
 
 // TryGet implements storage.Store.
 func (s *Store) TryGet(rangeID topology.RangeID, key, buffer []byte) (storage.Record, []byte, error) {
-	return s.getRecord(rangeID, key, buffer, false)
+	return s.getRecord(rangeID, key, buffer, blocksOnDisk)
 }
 
-func (s *Store) getRecord(rangeID topology.RangeID, key, buffer []byte, waitsForRepair bool) (storage.Record, []byte, error) {
+// GetCached implements storage.Store. It reads from the record cache and the page cache.
+func (s *Store) GetCached(rangeID topology.RangeID, key, buffer []byte) (storage.Record, []byte, error) {
+	return s.getRecord(rangeID, key, buffer, nonBlocking)
+}
+
+func (s *Store) getRecord(rangeID topology.RangeID, key, buffer []byte, mode readMode) (storage.Record, []byte, error) {
 	keyFingerprint, start := s.getFingerprint(key), len(buffer)
 	source, holder, version := s.findRecord(rangeID, keyFingerprint)
 	if holder == nil {
 		return storage.Record{Version: version}, buffer, nil
 	}
+	if mode == nonBlocking && source.GetSize() >= largeRecordBytes {
+		return storage.Record{}, buffer, storage.ErrNotCached
+	}
 	buffer, version, expiresAt, encoding, isHit := s.cache.AppendCached(growForLargeRecord(buffer, source.GetSize()), keyFingerprint, key, holder.getAddress(source.GetOffset()), source.GetSize())
 	if !isHit {
-		s.cache.RecordMiss()
 		var write storage.Write
-		encoded, address, err := s.readCurrentRecord(rangeID, keyFingerprint, &buffer, &write, waitsForRepair)
+		encoded, address, err := s.readCurrentRecord(rangeID, keyFingerprint, &buffer, &write, mode)
+		if !errors.Is(err, storage.ErrNotCached) { // Otherwise the caller repeats the read.
+			s.cache.RecordMiss()
+		}
 		if err != nil || encoded == nil {
 			return storage.Record{Version: write.Version}, buffer, err
 		}
@@ -124,15 +146,15 @@ func (s *Store) ScanKeys(rangeID topology.RangeID, position uint64, limit int) (
 			}
 		}
 		slices.SortFunc(candidates, func(left, right index.Fingerprint) int { return cmp.Compare(left.Hash, right.Hash) })
-		hasStartedRepairs := false
+		mode := blocksOnDisk
 		for offset, key := range candidates {
-			_, _, err := s.readCurrentRecord(rangeID, key, &buffer, &write, hasStartedRepairs)
+			_, _, err := s.readCurrentRecord(rangeID, key, &buffer, &write, mode)
 			if errors.Is(err, storage.ErrRepairPending) { // The repairs of the next records then overlap with this one.
 				remaining := candidates[offset+1:]
 				for _, next := range remaining[:min(len(remaining), max(limit, 0))] {
-					_, _, _ = s.readCurrentRecord(rangeID, next, &buffer, &write, false) // The read below gets any other error too.
+					_, _, _ = s.readCurrentRecord(rangeID, next, &buffer, &write, blocksOnDisk) // The read below gets any other error too.
 				}
-				hasStartedRepairs = true
+				mode = blocksOnRepair
 				_, _, err = s.readCurrent(rangeID, key, &buffer, &write)
 			}
 			if err != nil {

@@ -76,6 +76,18 @@ func (s *Store) readWrite(rangeID topology.RangeID, holder *segment, source reco
 	return holder.wrapError(source.GetOffset(), err)
 }
 
+// readCachedWrite is readWrite from the page cache. Its only error is storage.ErrNotCached, and readWrite reports any other.
+func (s *Store) readCachedWrite(rangeID topology.RangeID, holder *segment, source record.Location, encoded record.Record, write *storage.Write) error {
+	result := holder.file.ReadCached(encoded, source.GetOffset())
+	if result == disk.Pending {
+		s.diskPrefetchCount.Store(diskPrefetchesPerMiss)
+	}
+	if result != disk.Filled || encoded.VerifyWrite(rangeID, source, write) != nil {
+		return storage.ErrNotCached
+	}
+	return nil
+}
+
 func (g *segment) wrapError(offset int64, err error) error {
 	if err == nil {
 		return nil

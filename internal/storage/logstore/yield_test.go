@@ -157,3 +157,23 @@ func TestReaderWithoutBudgetMakesOneRead(t *testing.T) {
 	storagetest.RequireEqual(t, "blocking read count", fileSystem.blockingReadCount, 1)
 	storagetest.RequireEqual(t, "bytes of the largest cached read", fileSystem.maxTransferBytes, 0)
 }
+
+func TestGetCachedNeverBlocks(t *testing.T) {
+	fileSystem, value := &coldFileSystem{FileSystem: storagetest.NewFileSystem()}, bytes.Repeat([]byte("value"), 200) // Too large for the cache.
+	store := openColdStore(t, fileSystem, 0)
+	require.NoError(t, applyWrite(store, 0, storage.Record{Version: 1, Value: value, Exists: true}))
+	fileSystem.pendingCount = 1
+	_, buffer, err := store.GetCached(0, getKey(0), []byte("prefix"))
+	require.ErrorIs(t, err, storage.ErrNotCached)
+	stored, buffer, err := store.GetCached(0, getKey(0), buffer)
+	require.NoError(t, err)
+	require.Equal(t, value, stored.Value)
+	require.Equal(t, "prefix"+string(value), string(buffer))
+
+	_, err = store.getActiveSegment().file.WriteAt([]byte("damage"), store.getActiveSegment().size-10)
+	require.NoError(t, err)
+	_, _, err = store.GetCached(0, getKey(0), nil)
+	require.ErrorIs(t, err, storage.ErrNotCached)
+	require.Zero(t, fileSystem.blockingReadCount)
+	require.NoError(t, store.Close())
+}

@@ -220,3 +220,8 @@ func (c *cursor) Close() { c.writes = nil }
 func (s *Store) TryGet(rangeID topology.RangeID, key, buffer []byte) (storage.Record, []byte, error) {
 	return s.Get(rangeID, key, buffer)
 }
+
+// GetCached implements storage.Store.
+func (s *Store) GetCached(rangeID topology.RangeID, key, buffer []byte) (storage.Record, []byte, error) {
+	return s.Get(rangeID, key, buffer)
+}

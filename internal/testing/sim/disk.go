@@ -97,6 +97,10 @@ func (o observedStore) TryGet(rangeID topology.RangeID, key, buffer []byte) (sto
 	return o.Get(rangeID, key, buffer)
 }
 
+func (o observedStore) GetCached(rangeID topology.RangeID, key, buffer []byte) (storage.Record, []byte, error) {
+	return o.Get(rangeID, key, buffer)
+}
+
 // Apply checks the local reads after each update, since a reader may observe any part of a batch.
 func (o observedStore) Apply(updates []storage.Update) error {
 	s := o.process.simulation
