@@ -18,14 +18,13 @@ type rangeIndex struct {
 	keyCount       atomic.Int64
 	keyBytes       atomic.Int64 // Of the records of the existing keys.
 
-	state                  storage.RangeState
-	tombstoneCount         int64
-	latestTombstoneVersion uint64
-	// Tombstones up to sampledTombstoneVersion were written before sampledAt.
-	sampledTombstoneVersion   uint64
-	sampledAt                 time.Time
-	lowestNewTombstoneVersion uint64    // Of those that were written since sampledAt.
-	cursors                   []*cursor // Those that have pages left to copy.
+	state                     storage.RangeState
+	tombstoneCount            int64
+	latestTombstoneVersion    uint64
+	tombstoneSamples          []tombstoneSample // Oldest first.
+	deletionCount             int64             // The tombstones that were ever added, which includes no move.
+	lowestNewTombstoneVersion uint64            // Of those that were written since the last purge began.
+	cursors                   []*cursor         // Those that have pages left to copy.
 	// cursorRetention is the minimum retention of tombstones until cursorRetentionEnd, for the readers of slow cursors.
 	cursorRetention    time.Duration
 	cursorRetentionEnd time.Time

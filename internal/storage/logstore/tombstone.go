@@ -1,22 +1,11 @@
 package logstore
 
 import (
-	"math"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage/logstore/index"
 	"github.com/leasekv/leasekv/internal/storage/logstore/record"
-)
-
-const (
-	// tombstoneRetention is how far a replica may lag and still catch up from a delta instead of a full copy.
-	tombstoneRetention = time.Hour
-	// minTombstoneRetention applies to a range whose tombstones would otherwise take much of the index.
-	minTombstoneRetention = 50 * time.Second
-	// A cursor that is open for slowCursorAge suspends minTombstoneRetention, unless the index is nearly full: its reader
-	// next asks for the changes since the cursor, and would otherwise get the whole range again.
-	slowCursorAge = minTombstoneRetention / 3
 )
 
 // removeTombstones replaces the page of hash by one without the tombstones up to purgedVersion.
@@ -35,62 +24,23 @@ func (s *Store) removeTombstones(storedRange *rangeIndex, hash, purgedVersion ui
 	return index.GetNextPageHash(hash, current.Depth)
 }
 
-// purgeOldTombstones removes tombstones after one to two retention periods.
+// purgeOldTombstones removes the tombstones whose retention has ended.
 func (s *Store) purgeOldTombstones(now time.Time) (err error) {
+	retainedFraction := s.getRetainedFraction()
 	for rangeID := topology.RangeID(0); rangeID < s.getRangeLimit() && err == nil; rangeID++ {
 		if storedRange := s.getRange(rangeID); storedRange != nil {
-			err = s.purgeTombstonesIfDue(rangeID, storedRange, now)
+			err = s.purgeTombstones(rangeID, storedRange, s.sampleTombstones(storedRange, retainedFraction, now))
 		}
 	}
 	return err
 }
 
-// detectSlowCursor requires writeMutex.
-func (s *Store) detectSlowCursor(now time.Time) {
-	for c, openedAt := range s.cursorOpenTimes {
-		age := now.Sub(openedAt)
-		if age < slowCursorAge {
-			continue
-		}
-		s.slowCursorSeenAt = now
-		// The reader's request for the changes since the cursor may wait behind the snapshot of one more range.
-		retention := 3*age + minTombstoneRetention
-		if storedRange, end := c.openedIndex, openedAt.Add(retention); end.After(storedRange.cursorRetentionEnd) {
-			storedRange.cursorRetention, storedRange.cursorRetentionEnd = retention, end
-		}
-	}
-}
-
-// sampleTombstones returns the version up to which tombstones have been retained long enough, or zero.
-func (s *Store) sampleTombstones(storedRange *rangeIndex, now time.Time) (dueVersion uint64) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	retention := tombstoneRetention
-	s.detectSlowCursor(now)
-	hasSlowCursor := now.Sub(s.slowCursorSeenAt) < minTombstoneRetention
-	if storedRange.tombstoneCount > 64+storedRange.keyCount.Load()/4 && !hasSlowCursor ||
-		s.options.IndexBytes > 0 && s.entryCount*indexBytesPerKey > s.options.IndexBytes*9/10 {
-		retention = minTombstoneRetention
-	}
-	// A full index refuses new keys, and so must reuse the memory of deleted ones.
-	isIndexFull := s.options.IndexBytes > 0 && s.entryCount*indexBytesPerKey >= s.options.IndexBytes
-	if hasSlowCursor && !isIndexFull && now.Before(storedRange.cursorRetentionEnd) {
-		retention = max(retention, storedRange.cursorRetention)
-	}
-	if storedRange.tombstoneCount == 0 || now.Sub(storedRange.sampledAt) < retention {
-		return 0
-	}
-	dueVersion = storedRange.sampledTombstoneVersion
-	storedRange.sampledTombstoneVersion, storedRange.sampledAt, storedRange.lowestNewTombstoneVersion = storedRange.latestTombstoneVersion, now, math.MaxUint64
-	return dueVersion
-}
-
-// purgeTombstonesIfDue holds writeMutex for one page at a time.
-func (s *Store) purgeTombstonesIfDue(rangeID topology.RangeID, storedRange *rangeIndex, now time.Time) error {
-	dueVersion, purgedVersion := s.sampleTombstones(storedRange, now), uint64(0)
+// purgeTombstones holds writeMutex for one page at a time.
+func (s *Store) purgeTombstones(rangeID topology.RangeID, storedRange *rangeIndex, dueVersion uint64) error {
 	if dueVersion == 0 {
 		return nil
 	}
+	var purgedVersion uint64
 	for _, current := range storedRange.table.IteratePages(0) {
 		s.writeMutex.Lock()
 		for candidate := range current.IterateEntries() {

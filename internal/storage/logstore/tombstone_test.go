@@ -165,3 +165,23 @@ func TestRetentionOfRangeCoversItsSlowSnapshot(t *testing.T) {
 		require.Zero(t, h.store.getRange(0).tombstoneCount, "%v", test)
 	}
 }
+
+// The keys leave space for 400 entries, of which tombstones may take 300. A version is a minute.
+func TestNearlyFullIndexPurgesOnlyOldestTombstones(t *testing.T) {
+	const keyCount, lastMinute = 9600, 90
+	for deletionsPerMinute, expectedMinutes := range map[int]uint64{1: 60, 10: 30, 100: 3} {
+		h := newHarness(t, true)
+		h.store.options.IndexBytes = (keyCount + 400) * indexBytesPerKey
+		require.NoError(t, h.store.Apply([]storage.Update{{Writes: buildWrites(0, keyCount, storage.Record{Version: 1, Exists: true})}}))
+		for minute := range lastMinute {
+			firstIndex, version := minute*deletionsPerMinute, uint64(minute+1)
+			require.NoError(t, h.store.Apply([]storage.Update{
+				{Writes: buildWrites(firstIndex, deletionsPerMinute, storage.Record{Version: version})},
+				{Writes: buildWrites(keyCount+firstIndex, deletionsPerMinute, storage.Record{Version: version, Exists: true})},
+			}))
+			h.now = h.now.Add(time.Minute)
+			require.NoError(t, h.store.purgeOldTombstones(h.now))
+		}
+		require.Equal(t, expectedMinutes, lastMinute-h.store.getRange(0).tombstoneFloor.Load(), "%d deletions a minute", deletionsPerMinute)
+	}
+}

@@ -250,6 +250,9 @@ func (s *Store) accountRecord(storedRange *rangeIndex, removed, added record.Loc
 	if keyBytesChange != 0 {
 		storedRange.keyBytes.Add(keyBytesChange)
 	}
+	if added.IsTombstone() && !removed.IsTombstone() {
+		storedRange.deletionCount++
+	}
 	if added.IsTombstone() {
 		storedRange.latestTombstoneVersion = max(storedRange.latestTombstoneVersion, version)
 		storedRange.lowestNewTombstoneVersion = min(storedRange.lowestNewTombstoneVersion, version)
