@@ -32,7 +32,6 @@
 | [`abandoned-epoch-at-old-release`](bugs/lossless-recovery-not-repeatable.md) | `TestAbandonedEpochWithoutAncestryStopsNoRange` | No fix possible |  |
 | [`restored-short-lease-period`](bugs/outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible | Fixed for copies of files |
 | [`cuts-need-majority-of-clocks`](bugs/outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible |  |
-| [`slow-link-fails-repair`](bugs/concurrent-repairs-discard-store.md) | `TestRecordFetchContinuesWhileBytesArrive` | Attempt failed | The fix was undone |
 | [`snapshot-meets-overwritten-damage`](bugs/overwritten-damage-stops-node.md) | `TestCursorMeetsOverwrittenDamagedRecord` | Attempt failed; no fix possible | A search of another store found the old value only until garbage collection |
 
 ## Other

@@ -126,7 +126,7 @@ func (c *Client) SetFaults(ctx context.Context, faults wan.Faults) error {
 func (c *Client) sendRequest(ctx context.Context, method, path string, body any) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	response, err := c.openResponse(ctx, method, path, body)
+	response, err := c.OpenResponse(ctx, method, path, body)
 	if refusal, isRefusal := errors.AsType[*ResponseError](err); isRefusal && strings.HasSuffix(refusal.Message, certificateRequirement) {
 		response, err = c.repeatWithCertificate(ctx, refusal, method, path, body)
 	}
@@ -159,11 +159,11 @@ func (c *Client) repeatWithCertificate(ctx context.Context, refusal *ResponseErr
 	if err != nil {
 		return nil, &ResponseError{StatusCode: refusal.StatusCode, Message: fmt.Sprintf("%s: %v; %s", refusal.Message, err, certificateHint)}
 	}
-	return certified.openResponse(ctx, method, path, body)
+	return certified.OpenResponse(ctx, method, path, body)
 }
 
-// openResponse returns the body of a response with status code 200.
-func (c *Client) openResponse(ctx context.Context, method, path string, body any) (io.ReadCloser, error) {
+// OpenResponse returns the body of a response with status code 200. It has no timeout but that of ctx.
+func (c *Client) OpenResponse(ctx context.Context, method, path string, body any) (io.ReadCloser, error) {
 	return adminhttp.Endpoint{Address: c.address, Access: c.access, Target: (*adminhttp.Target)(c.target)}.OpenResponse(ctx, method, path, body)
 }
 

@@ -36,7 +36,7 @@ func FollowStream[Value any](ctx context.Context, client *Client, path string, t
 	defer cancel()
 	timer := time.AfterFunc(timeout, cancel)
 	defer timer.Stop()
-	body, err := client.openResponse(ctx, http.MethodGet, path, nil)
+	body, err := client.OpenResponse(ctx, http.MethodGet, path, nil)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"runtime/debug"
 
@@ -24,9 +25,10 @@ func limitMemory(memoryLimit int64) {
 
 // openStore starts with an empty store if the existing one is corrupt and other voters have its data.
 // Only then does it activate the Raft log, so a refused start changes no file.
-func (s *server) openStore() (func() error, error) {
+func (s *server) openStore(ctx context.Context) (func() error, error) {
 	path, options := s.directory.GetPath(datadir.StoreName), logstore.NewOptions(s.options.Config.MemoryLimit)
-	options.FileSystem, options.Ownership, options.FetchRecords = s.capacity.wrapFileSystem(s.getFileSystem()), s.directory.GetOwnership(), s.fetchRecords
+	options.FileSystem, options.Ownership = s.capacity.wrapFileSystem(s.getFileSystem()), s.directory.GetOwnership()
+	options.FetchRecords, options.Stopping = func(id logstore.RecordID) [][]byte { return s.fetchRecords(ctx, id) }, ctx.Done()
 	limits := s.capacity.limits
 	options.IndexBytes, options.DiskReserveBytes, options.MaxFileCount = limits.GetIndexBytes(), limits.GetDiskReserveBytes(), limits.GetInternalFileCount()
 	options.ValidateState = func(state storage.RangeState) error {

@@ -5,25 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"os"
 	"slices"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/admin"
-	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/core/lineage"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/logstore"
 )
 
 const (
-	// recordsPath returns values, so it is one of the guard's ForwardedPaths.
-	recordsPath = "/store/records"
-	// recordFetchTimeout bounds the wait of the read that has met a damaged record.
-	recordFetchTimeout = 3 * time.Second
 	// repairedReadTimeout bounds a read that waits for any number of fetches.
 	repairedReadTimeout = protocol.AnswerTimeout - 200*time.Millisecond
 	// copyListTimeout bounds the delay of a start by a voter that does not answer.
@@ -34,38 +27,6 @@ const (
 type recordRepairer interface {
 	HasPendingRepair(rangeID topology.RangeID, keys [][]byte) bool
 	AwaitRepairs(rangeID topology.RangeID, keys [][]byte)
-}
-
-func newRecordsRoute(store *logstore.Store, path string) admin.Route {
-	return admin.NewJSONRoute("POST "+recordsPath, func(ctx context.Context, id logstore.RecordID) ([][]byte, error) {
-		if records := store.ReadRecords(id); len(records) > 0 {
-			return records, nil
-		}
-		ctx, cancel := context.WithTimeout(ctx, recordFetchTimeout)
-		defer cancel()
-		id.HasOneHistory = lineage.GetEpoch(id.Term) == 0
-		return logstore.SearchRetainedRecords(ctx, path, id), nil
-	})
-}
-
-// fetchRecords implements logstore.Options.FetchRecords with the first answer of another voter that has any.
-func (s *server) fetchRecords(id logstore.RecordID) [][]byte {
-	ctx, cancel := context.WithTimeout(context.Background(), recordFetchTimeout)
-	defer cancel()
-	cluster := s.GetCluster()
-	voters := slices.DeleteFunc(slices.Clone(cluster.GetVoters(id.Range)), func(voter topology.NodeID) bool { return voter == s.self.ID })
-	answers := make([][][]byte, len(voters))
-	_ = admin.CallEach(voters, func(index int, voter topology.NodeID) error { // Without an answer, the store reports the damage.
-		return retry.WaitUntil(ctx, func() error { // The copies may be in different terms for a moment.
-			err := s.getConnector().CallNode(ctx, cluster.GetNode(voter), recordFetchTimeout, http.MethodPost, recordsPath, id.RefreshTerm(), &answers[index])
-			if len(answers[index]) == 0 {
-				return errors.Join(err, os.ErrNotExist)
-			}
-			cancel()
-			return nil
-		})
-	})
-	return slices.Concat(answers...)
 }
 
 // openCorruptStore salvages or empties the store at path, which Open has refused with cause.

@@ -10,7 +10,7 @@ After a `SCAN`, the node also ran for 35 s with a failed store.
 **Fix.** At most 256 KiB of records, or one larger record, are fetched at a time. A fetch that failed beside another is repeated alone. Any failure of the store stops the node at once.
 The testers' three scripts then repaired every record and the node kept running (one run each, and one with 30 values of 100 KB at 20 Mbit/s).
 
-**Open: one large record** (`slow-link-fails-repair`). A third tester (a model) stopped a node with one record of 1 MB at 5 Mbit/s: the 3 s included the transfer, and every voter sends its copy.
+**One large record.** A third tester (a model) stopped a node with one record of 1 MB at 5 Mbit/s: the 3 s included the transfer, and every voter sends its copy.
 In an attempt (62b71a8) they covered only the wait for the first bytes of a record, and the whole fetch had a minute. Four processes ran on one loopback with a rate limit, which all their traffic and the client shared:
 
 | Timeout | 5 Mbit/s | 2 Mbit/s |
@@ -21,9 +21,13 @@ In an attempt (62b71a8) they covered only the wait for the first bytes of a reco
 
 Meanwhile each `GET` got `TRYAGAIN` after 3.9 s at 5 Mbit/s and 3.9 to 4.1 s at 2 Mbit/s, measured at the client, behind a queue of 100 ms in each direction.
 It was undone. A tester (a model) had 40 clients write the damaged key conditionally, which blocked the leader's 32 read workers. Writes of intact keys at other nodes then got `UNCERTAIN` for the 20 s of the fetch (2 of 2 runs), against no error when the node stops.
-A graceful stop also took 65 s. A leader that refuses such writes during a repair was not built.
+A graceful stop also took 65 s.
 
-**Tests.** `TestRecordFetchContinuesWhileBytesArrive` (tag `long`, expected to fail), `TestRepairsShareSlowLink`, `TestDamageThatScanMeetsStopsSoleVoter`.
+**Its fix** has three parts. Only the start of a reply and its pauses have timeouts. A voter that searches `store.corrupt`, which takes minutes at 300 GB, sends white space meanwhile.
+A load that meets a damaged record leaves the read workers for a serial queue of its own. A stop interrupts the fetch, and that does not mark the store as corrupt.
+The runs at 5 and 2 Mbit/s were not repeated.
+
+**Tests.** `TestRecordFetchContinuesWhileBytesArrive` and its neighbors (tag `long`), `TestPendingRepairDelaysNoLoadOfIntactKeys`, `TestInterruptedRepairLeavesStoreUsable`, `TestRepairsShareSlowLink`, `TestDamageThatScanMeetsStopsSoleVoter`.
 
 **Cost.** Large records are repaired one at a time. A record that no voter has can take two attempts of 3 s, and the second delays other repairs.
-Every voter still sends its copy.
+Every voter still sends its copy. A conditional write of the damaged key still delays the later writes of its slot, and of its origin in that range, until its deadline.

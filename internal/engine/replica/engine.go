@@ -42,13 +42,15 @@ const (
 	ReadQueue
 	// LargeReadQueue reads the keys of commands that have several large values. It is serial.
 	LargeReadQueue
+	// RepairQueue reads the keys of commands that wait for another node's copy of a damaged record. It is serial.
+	RepairQueue
 	// QueueCount is the number of queues.
 	QueueCount
 )
 
 // GetPriority returns the priority of the queue's completions. Reads are clients' work.
 func (q Queue) GetPriority() callqueue.Priority {
-	if q == ReadQueue || q == LargeReadQueue {
+	if q == ReadQueue || q == LargeReadQueue || q == RepairQueue {
 		return callqueue.ClientPriority
 	}
 	return callqueue.LeasePriority

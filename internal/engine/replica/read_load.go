@@ -22,7 +22,7 @@ const (
 
 // loadVisibleRecords reads the keys as of the visible prefix of the view that it returns. It may block, and is
 // safe for concurrent use. The records are nil if there is no readable copy, or if they exceed maxSize.
-func (r *replica) loadVisibleRecords(keys [][]byte, maxSize int, startRepairs func()) (_ []storage.Record, _ *lease.View, isTooLarge bool) {
+func (r *replica) loadVisibleRecords(keys [][]byte, maxSize int, shouldAwaitRepair func() bool) (_ []storage.Record, _ *lease.View, isTooLarge bool) {
 	records, hashes := make([]storage.Record, len(keys)), rangelog.AppendKeyHashes(nil, keys)
 	for range maxLoadAttempts {
 		v := r.view.Load()
@@ -33,7 +33,7 @@ func (r *replica) loadVisibleRecords(keys [][]byte, maxSize int, startRepairs fu
 			}
 			records[index] = command.UnloadedRecord
 			if size <= command.MaxReplySize {
-				isLoaded = r.loadRecords(v, v.VisibleIndex, keys[index:index+1], hashes[index:], records[index:], new([]byte), startRepairs)
+				isLoaded = r.loadRecords(v, v.VisibleIndex, keys[index:index+1], hashes[index:], records[index:], new([]byte), shouldAwaitRepair)
 				size += len(records[index].Value)
 			}
 		}
@@ -47,21 +47,19 @@ func (r *replica) loadVisibleRecords(keys [][]byte, maxSize int, startRepairs fu
 // pendingLoad reads from the store. Loads share tasks, because a task costs more than a read from memory.
 type pendingLoad interface {
 	// readStore runs outside the engine.
-	readStore(maxSize int, startRepairs func()) (size int, isTooLarge bool)
+	readStore(maxSize int, shouldAwaitRepair func() bool) (size int, isTooLarge bool)
 	finishLoad()
 	getKeys() (*replica, [][]byte)
 }
 
-// startLoadRepairs starts the repair of every damaged record of loads, which would otherwise take one round trip each.
-func (e *Engine) startLoadRepairs(loads []pendingLoad) {
+// startLoadRepairs starts the repair of every damaged record of load, which would otherwise take one round trip each.
+func (e *Engine) startLoadRepairs(load pendingLoad) {
 	var buffer []byte
-	for _, load := range loads {
-		r, keys := load.getKeys()
-		entries, hashes := r.view.Load().Entries, rangelog.AppendKeyHashes(nil, keys)
-		for index, key := range keys {
-			if rangelog.FindRecord(entries, key, hashes[index]) == nil { // No other voter has a record that an entry has replaced.
-				_, buffer, _ = e.options.Store.TryGet(r.id, key, buffer[:0]) // The load gets any other error too.
-			}
+	r, keys := load.getKeys()
+	entries, hashes := r.view.Load().Entries, rangelog.AppendKeyHashes(nil, keys)
+	for index, key := range keys {
+		if rangelog.FindRecord(entries, key, hashes[index]) == nil { // No other voter has a record that an entry has replaced.
+			_, buffer, _ = e.options.Store.TryGet(r.id, key, buffer[:0]) // The load gets any other error too.
 		}
 	}
 }
@@ -80,8 +78,8 @@ func (r *replica) startLoad(keys [][]byte, done func(records []storage.Record, v
 	r.engine.origin.pendingLoads = append(r.engine.origin.pendingLoads, &recordLoad{replica: r, keys: keys, done: done})
 }
 
-func (l *recordLoad) readStore(maxSize int, startRepairs func()) (size int, isTooLarge bool) {
-	l.records, l.view, isTooLarge = l.replica.loadVisibleRecords(l.keys, maxSize, startRepairs)
+func (l *recordLoad) readStore(maxSize int, shouldAwaitRepair func() bool) (size int, isTooLarge bool) {
+	l.records, l.view, isTooLarge = l.replica.loadVisibleRecords(l.keys, maxSize, shouldAwaitRepair)
 	return command.GetValueSize(l.records), isTooLarge
 }
 
@@ -112,22 +110,25 @@ func (e *Engine) startPendingLoads() {
 }
 
 // startLoads runs the loads in order, and continues in another task after a large value. Loads of several large values
-// run one at a time, which bounds their memory.
+// run one at a time, which bounds their memory. A load that meets a damaged record moves to RepairQueue, so that it delays no other.
 func (e *Engine) startLoads(queue Queue, loads []pendingLoad) {
 	loadedCount, nextQueue, maxSize := 0, ReadQueue, maxConcurrentLoadSize
-	if queue == LargeReadQueue {
+	if queue != ReadQueue {
 		maxSize = math.MaxInt
 	}
 	e.run(queue, func() error {
-		hasStartedRepairs := false
-		startRepairs := func() {
-			if !hasStartedRepairs {
-				hasStartedRepairs = true
-				e.startLoadRepairs(loads[loadedCount:])
+		shouldAwaitRepair := func() bool {
+			if queue != RepairQueue {
+				nextQueue = RepairQueue
 			}
+			return queue == RepairQueue
 		}
 		for size := 0; loadedCount < len(loads) && size <= maxConcurrentLoadSize; loadedCount++ {
-			loadedSize, isTooLarge := loads[loadedCount].readStore(maxSize, startRepairs)
+			loadedSize, isTooLarge := loads[loadedCount].readStore(maxSize, shouldAwaitRepair)
+			if nextQueue == RepairQueue {
+				e.startLoadRepairs(loads[loadedCount])
+				break
+			}
 			if isTooLarge {
 				nextQueue = LargeReadQueue
 				break
@@ -142,6 +143,10 @@ func (e *Engine) startLoads(queue Queue, loads []pendingLoad) {
 		}
 		if queue == LargeReadQueue {
 			e.origin.isLoadingLarge = false
+		}
+		if nextQueue == RepairQueue {
+			e.startLoads(RepairQueue, loads[loadedCount:loadedCount+1])
+			loadedCount++
 		}
 		if nextQueue == LargeReadQueue {
 			e.origin.largeLoads = append(e.origin.largeLoads, loads[loadedCount:])
@@ -172,8 +177,8 @@ func (e *Engine) startLargeLoad() {
 }
 
 // readStore uses only the fields of the operation that no load changes.
-func (l *readLoad) readStore(maxSize int, startRepairs func()) (size int, isTooLarge bool) {
-	records, v, isTooLarge := l.op.replica.loadVisibleRecords(l.op.request.Keys, maxSize, startRepairs)
+func (l *readLoad) readStore(maxSize int, shouldAwaitRepair func() bool) (size int, isTooLarge bool) {
+	records, v, isTooLarge := l.op.replica.loadVisibleRecords(l.op.request.Keys, maxSize, shouldAwaitRepair)
 	if records != nil {
 		// A reply can repeat a value many times.
 		if l.op.request.GetReferencedValueSize(records)-command.MaxValueSize > maxSize {

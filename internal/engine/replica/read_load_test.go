@@ -62,11 +62,14 @@ func TestLoadRepairsItsRecordsConcurrently(t *testing.T) {
 	}
 }
 
-// blockedReadHost never finishes a task of ReadQueue.
-type blockedReadHost struct{ *testNode }
+// blockedQueueHost never finishes a task of blockedQueue.
+type blockedQueueHost struct {
+	*testNode
+	blockedQueue Queue
+}
 
-func (h blockedReadHost) Run(queue Queue, work, done func()) {
-	if queue != ReadQueue {
+func (h blockedQueueHost) Run(queue Queue, work, done func()) {
+	if queue != h.blockedQueue {
 		h.testNode.Run(queue, work, done)
 	}
 }
@@ -75,11 +78,27 @@ func TestCommandWithBlockedLoadEndsWithinAnswerTime(t *testing.T) {
 	for _, line := range []string{"GET card", "INCR card"} {
 		c := newTestCluster(t)
 		leader, startedAt := c.findNode(consensus.Leader), c.now
-		leader.engine.options.Host = blockedReadHost{leader}
+		leader.engine.options.Host = blockedQueueHost{leader, ReadQueue}
 		var replies []string
 		submitCommand(leader, line, &replies)
 		c.runUntil("the reply", func() bool { return len(replies) > 0 })
 		require.Less(t, c.now.Sub(startedAt), 4*time.Second, line)
 		require.Regexp(t, "^-(TRYAGAIN|UNCERTAIN) ", replies[0])
 	}
+}
+
+func TestPendingRepairDelaysNoLoadOfIntactKeys(t *testing.T) {
+	c := newTestCluster(t)
+	leader := c.findNode(consensus.Leader)
+	store := &damagedStore{Store: leader.store, isRepaired: map[string]bool{}}
+	leader.engine.options.Store, leader.engine.options.Host = store, blockedQueueHost{leader, RepairQueue}
+	var damagedReplies, replies []string
+	submitCommand(leader, "GET {a}1", &damagedReplies)
+	submitCommand(leader, "EXISTS absent", &replies)
+	submitCommand(leader, "INCR card", &replies)
+	submitCommand(leader, "INCR {a}2", &damagedReplies)
+	c.runUntil("the replies for the intact keys", func() bool { return len(replies) == 2 })
+	require.Equal(t, []string{":0\r\n", ":1\r\n"}, replies)
+	require.Empty(t, damagedReplies)
+	require.Zero(t, store.waitCount)
 }

@@ -24,9 +24,9 @@ func (r *replica) publishView() {
 }
 
 // loadRecords reads the keys as of visibleIndex. It fails if the store has moved past that index meanwhile, or if
-// *buffer grows large: only the engine bounds the number of concurrent large reads. At a damaged record it calls
-// startRepairs and waits, or fails if that is nil: only a submitted request has a timeout.
-func (r *replica) loadRecords(v *lease.View, visibleIndex uint64, keys [][]byte, hashes []rangelog.KeyHash, records []storage.Record, buffer *[]byte, startRepairs func()) bool {
+// *buffer grows large: only the engine bounds the number of concurrent large reads. At a damaged record it fails,
+// unless shouldAwaitRepair is set and returns true.
+func (r *replica) loadRecords(v *lease.View, visibleIndex uint64, keys [][]byte, hashes []rangelog.KeyHash, records []storage.Record, buffer *[]byte, shouldAwaitRepair func() bool) bool {
 	unstored := v.Entries[:visibleIndex-v.StoredIndex]
 	for index, key := range keys {
 		if len(unstored) > 0 {
@@ -40,8 +40,7 @@ func (r *replica) loadRecords(v *lease.View, visibleIndex uint64, keys [][]byte,
 		}
 		var err error
 		records[index], *buffer, err = r.engine.options.Store.TryGet(r.id, key, *buffer)
-		if startRepairs != nil && errors.Is(err, storage.ErrRepairPending) {
-			startRepairs()
+		if shouldAwaitRepair != nil && errors.Is(err, storage.ErrRepairPending) && shouldAwaitRepair() {
 			records[index], *buffer, err = r.engine.options.Store.Get(r.id, key, *buffer)
 		}
 		if err != nil {

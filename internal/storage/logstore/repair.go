@@ -28,7 +28,7 @@ const (
 	maxRepairCount = 256
 	// maxMatchCount bounds the records of one RecordID, of which there are several only for chosen keys.
 	maxMatchCount = 8
-	// maxFetchedBytes bounds the records that are being fetched. They share a link, and the timeout of one fails the store.
+	// maxFetchedBytes bounds the records that are being fetched. They share a link, and could delay the start of a reply until its timeout.
 	maxFetchedBytes = 256 << 10
 	// maxRepairAppendWait bounds a read's wait for the append of a fetched record, which a full disk delays indefinitely.
 	maxRepairAppendWait = 500 * time.Millisecond
@@ -59,6 +59,9 @@ func (id RecordID) RefreshTerm() RecordID {
 	return id
 }
 
+// IsObsolete reports whether an update has replaced the record since its fetch began.
+func (id RecordID) IsObsolete() bool { return id.getTerm != nil && id.getTerm() == 0 }
+
 func (id RecordID) matchesEntry(candidate *index.Entry) bool {
 	return candidate.GetFingerprint().GetScanPosition() == id.ScanPosition && candidate.Version == id.Version
 }
@@ -69,11 +72,12 @@ func (id RecordID) matchesChecksum(candidate record.Record) bool {
 
 // repairState lets several readers, and cursors that predate a repair, meet the same damage.
 type repairState struct {
-	mutex        sync.Mutex
-	records      map[record.LogAddress]*replacement
-	fetches      singleflight.Group // By address.
-	fetchedBytes *semaphore.Weighted
-	isScrubbing  atomic.Bool
+	mutex         sync.Mutex
+	records       map[record.LogAddress]*replacement
+	fetches       singleflight.Group // By address.
+	fetchedBytes  *semaphore.Weighted
+	isScrubbing   atomic.Bool
+	isInterrupted atomic.Bool // By Options.Stopping.
 	// These counts reveal whether attempts have overlapped.
 	startedFetchCount, endedFetchCount atomic.Int64
 	// overdueAppendCount appends have lasted for over maxRepairAppendWait.
@@ -259,6 +263,10 @@ func (s *Store) fetchReplacement(rangeID topology.RangeID, holder *segment, sour
 		wasAlone := r.startedFetchCount.Load() == endedCount+1
 		r.endedFetchCount.Add(1)
 		r.fetchedBytes.Release(weight)
+		if fetched == nil && isClosed(s.options.Stopping) {
+			r.isInterrupted.Store(true)
+			return nil
+		}
 		if fetched != nil || wasAlone { // Otherwise the other fetches may have caused a timeout, so the next attempt excludes them.
 			return fetched
 		}

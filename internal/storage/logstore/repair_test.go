@@ -91,6 +91,18 @@ func TestRepairTakesNoOtherWrite(t *testing.T) {
 	}
 }
 
+func TestInterruptedRepairLeavesStoreUsable(t *testing.T) {
+	damaged, intact := newDamagedHarness(t)
+	require.NoError(t, damaged.store.writeCheckpoint(damaged.store.getActiveSegment().number)) // Replay cannot read the damaged segment.
+	stopping := make(chan struct{})
+	damaged.store.options.Stopping, damaged.store.options.FetchRecords = stopping, func(RecordID) [][]byte { close(stopping); return nil }
+	_, _, err := damaged.store.Get(0, getKey(95), nil)
+	require.ErrorIs(t, err, storage.ErrRepairPending)
+	damaged.Restart()
+	damaged.store.options.FetchRecords = intact.store.ReadRecords
+	requireValue(t, damaged.store, 95, make([]byte, 200))
+}
+
 func TestRepairKeepsConcurrentWrite(t *testing.T) {
 	for _, hasCopy := range []bool{true, false} {
 		damaged, intact := newDamagedHarness(t)

@@ -59,6 +59,8 @@ type Options struct {
 	ValidateState func(storage.RangeState) error
 	// FetchRecords, unless nil, returns the results of ReadRecords at other stores, to replace a damaged record.
 	FetchRecords func(RecordID) [][]byte
+	// Stopping is closed once FetchRecords may be interrupted. Its empty result then does not make the store corrupt.
+	Stopping <-chan struct{}
 
 	isSalvaging, usesCheckpointCopy bool
 
@@ -228,9 +230,11 @@ func (s *Store) startWorker(operation string, wakeup <-chan struct{}, work func(
 	})
 }
 
-func (s *Store) isClosing() bool {
+func (s *Store) isClosing() bool { return isClosed(s.closing) }
+
+func isClosed(channel <-chan struct{}) bool {
 	select {
-	case <-s.closing:
+	case <-channel:
 		return true
 	default:
 		return false
@@ -265,6 +269,9 @@ func (s *Store) getFailure() error {
 func (s *Store) recordFailure(operation string, err error) error {
 	if err == nil {
 		return nil
+	}
+	if errors.Is(err, storage.ErrCorrupt) && s.repairs.isInterrupted.Load() {
+		return storage.ErrRepairPending // The next process repeats the repair.
 	}
 	failure := fmt.Errorf("store %s: %s: %w", s.directory, operation, err)
 	if s.failure.CompareAndSwap(nil, &failure) {

@@ -87,7 +87,7 @@ var faultKinds = []faultKind{
 	{"restored machine", (*simulation).restoreMachine},
 	{"host change", (*simulation).changeHost},
 	{"slow disk", func(s *simulation, target *node, duration time.Duration) {
-		for queue := range replica.QueueCount {
+		for queue := range replica.RepairQueue { // That queue waits for the network.
 			if s.drawChance(0.5) {
 				s.tracef("node %d stalls queue %d", target.id, queue)
 				target.diskStalledUntil[queue] = max(target.diskStalledUntil[queue], s.now+duration)
