@@ -80,6 +80,7 @@ func (d *jsonDecoder) decodeValue(depth int) lua.Value {
 
 func (d *jsonDecoder) decodeTable(end jsonToken, separatorDescription string, depth int) lua.Value {
 	s := d.state
+	s.ChargeNesting(depth)
 	if depth > maxJSONDepth {
 		s.RaiseError("Found too many nested data structures (%d) at character %d", depth, d.tokenOffset+1)
 	}

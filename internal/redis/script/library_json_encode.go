@@ -96,6 +96,7 @@ func inspectKeys(s *lua.State, table *lua.Table) (count int, largest float64, is
 }
 
 func appendJSONTable(s *lua.State, buffer []byte, table *lua.Table, depth int) []byte {
+	s.ChargeNesting(depth)
 	if depth > maxJSONDepth {
 		s.RaiseError("Cannot serialise, excessive nesting (%d)", depth)
 	}

@@ -186,6 +186,7 @@ func (u *unpacker) readValue(depth int) lua.Value {
 }
 
 func (u *unpacker) readTable(count uint64, hasKeys bool, depth int) lua.Value {
+	u.state.ChargeNesting(depth)
 	if depth > maxUnpackDepth {
 		u.state.RaiseError("input exceeds the limit of %d nested tables", maxUnpackDepth)
 	}

@@ -13,6 +13,7 @@ const commandStepCount = 30
 const highestLogLevel, allReplicationFlags = 3, 3
 
 func newServerLibrary() *lua.Table {
+	// REDIS_VERSION is the version of the scripting interface, as in Valkey.
 	constants := map[string]lua.Value{"REDIS_VERSION": lua.WrapString("7.2.4"), "SERVER_NAME": lua.WrapString("leasekv")}
 	for name, number := range map[string]int{
 		"LOG_DEBUG": 0, "LOG_VERBOSE": 1, "LOG_NOTICE": 2, "LOG_WARNING": highestLogLevel,

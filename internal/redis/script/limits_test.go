@@ -112,6 +112,36 @@ func BenchmarkUnboundedScripts(b *testing.B) {
 	}
 }
 
+// An operation that processes a long string for a constant charge would still reach the limit, but only after seconds.
+func TestStepCountGrowsWithOperandSize(t *testing.T) {
+	countSteps := func(operation string, size int) int {
+		call, text := newTestCall(), strings.Repeat("1", size)
+		call.Arguments = [][]byte{[]byte(text + "1"), []byte(text + "2")}
+		_, result := evaluateSource("local a,b=unpack(ARGV) pcall(function() return "+operation+" end)", call)
+		return result.StepCount
+	}
+	const size = 32 << 10
+	for operation := range strings.FieldsSeq(`a==b a<b a+1 a..b ({})[a] rawequal(a,b) next({},a) tonumber(a,16) error(a) assert(nil,a)
+		setmetatable({},{__eq=a})==setmetatable({},{__eq=b}) a:reverse() a:find(b) a:find('2') a:match('2') a:format() ('%q'):format(a)
+		('%s'):format(a) ('x'):gsub('x',a) table.concat({a}) table.sort({a,b}) redis.error_reply(a) redis.log(a,1) redis.call('get',a)
+		cjson.encode(a) cjson.decode(a) cmsgpack.pack(a) struct.pack('s',a) struct.unpack('s',a)`) {
+		assert.GreaterOrEqual(t, countSteps(operation, 2*size)-countSteps(operation, size), size/BytesPerStep/2, operation)
+	}
+}
+
+func TestOrdinaryWorkFitsBudget(t *testing.T) {
+	for _, source := range []string{
+		"local sum=0 for i=1,30000 do sum=sum+i end",
+		"for i=1,3000 do redis.call('get',KEYS[1]) end",
+		"for i=1,1000 do tonumber('123e4567-e89b-12d3-a456-426614174000') end",
+		`return cjson.encode(cjson.decode('['..('{"merchant":"grocery store","amount":1250},'):rep(1000)..'1]'))`,
+		"return redis.call('echo',('x'):rep(2^20))",
+	} {
+		_, result := evaluateSource(source, newTestCall())
+		assert.False(t, result.IsFailed, source)
+	}
+}
+
 func TestScriptsOfTransactionShareBudget(t *testing.T) {
 	const source = "for i=1,100 do end"
 	call := newTestCall()

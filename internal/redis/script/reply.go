@@ -19,7 +19,7 @@ const (
 )
 
 // MaxReplyDepth bounds the nesting of tables in a script's reply.
-const MaxReplyDepth = 100
+const MaxReplyDepth = 32
 
 // lineSanitizer keeps a script's text from ending a line of the protocol.
 var lineSanitizer = strings.NewReplacer("\r", " ", "\n", " ")

@@ -40,6 +40,9 @@ func (s *State) ChargeBytes(size int) { s.ChargeSteps(size / BytesPerStep) }
 // ChargeScan pays for a loop over size single bytes.
 func (s *State) ChargeScan(size int) { s.ChargeSteps(1 + size/scannedBytesPerStep) }
 
+// ChargeNesting pays for one level of a Builtin's recursion: a deep one grows the Go stack, which an error must unwind.
+func (s *State) ChargeNesting(depth int) { s.ChargeSteps(min(depth, 2*goFrameStepCount)) }
+
 // AppendString appends text to buffer, and pays for the copy and for the growth of buffer.
 func (s *State) AppendString(buffer []byte, text string) []byte {
 	s.ChargeSteps(1 + len(text)/BytesPerStep)

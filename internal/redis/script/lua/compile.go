@@ -14,7 +14,7 @@ const (
 	maxTokenCount  = 10_000 // Bounds the time of a compilation.
 	tokenStepCount = 20
 	maxSyntaxDepth = 400
-	// As in Lua 5.1. They also bound the search for a name.
+	// As in Lua 5.1.
 	maxLocalCount, maxUpvalueCount = 200, 60
 )
 
@@ -40,7 +40,8 @@ type compiler struct {
 	*compilation
 	parent    *compiler
 	prototype *prototype
-	locals    []string // The variables in scope, by slot.
+	locals    []string         // The variables in scope, by slot.
+	slots     map[string][]int // The slots of each name in locals, in order.
 	loopDepth int
 	baseDepth int // The syntax depth of the function.
 	stepCount int // The cost of the current statement, without its nested blocks.
@@ -107,7 +108,7 @@ func countTokens(source []byte) (count int) {
 
 func (c *compiler) compilePrototype(node *ast.FunctionExpr) *prototype {
 	p := &prototype{parameterCount: len(node.ParList.Names), isVariadic: node.ParList.HasVargs}
-	inner := &compiler{compilation: c.compilation, parent: c, prototype: p, baseDepth: c.depth}
+	inner := &compiler{compilation: c.compilation, parent: c, prototype: p, baseDepth: c.depth, slots: map[string][]int{}}
 	inner.declareLocals(node.Line(), node.ParList.Names...)
 	p.body = inner.compileBlock(node.Stmts)
 	return p
@@ -126,6 +127,9 @@ func (c *compiler) leaveNode() { c.depth-- }
 
 // declareLocals returns the slot of the first name.
 func (c *compiler) declareLocals(line int, names ...string) int {
+	for index, name := range names {
+		c.slots[name] = append(c.slots[name], len(c.locals)+index)
+	}
 	if c.locals = append(c.locals, names...); len(c.locals) > maxLocalCount {
 		panic(newSyntaxError(line, "function has more than %d local variables", maxLocalCount))
 	}
@@ -134,7 +138,12 @@ func (c *compiler) declareLocals(line int, names ...string) int {
 }
 
 // closeScope ends the scope of the variables from firstSlot onwards.
-func (c *compiler) closeScope(firstSlot int) { c.locals = c.locals[:firstSlot] }
+func (c *compiler) closeScope(firstSlot int) {
+	for _, name := range c.locals[firstSlot:] {
+		c.slots[name] = c.slots[name][:len(c.slots[name])-1]
+	}
+	c.locals = c.locals[:firstSlot]
+}
 
 // The scopes of operands, as error messages name them.
 const (
@@ -147,13 +156,11 @@ const (
 
 // resolveName returns the scope of a variable, and the index of its slot or upvalue.
 func (c *compiler) resolveName(node *ast.IdentExpr) (scope string, index int) {
-	for slot, name := range slices.Backward(c.locals) {
-		if name == node.Value {
-			return scopeLocal, slot
-		}
+	if slots := c.slots[node.Value]; len(slots) > 0 {
+		return scopeLocal, slots[len(slots)-1]
 	}
 	p := c.prototype
-	c.state.ChargeSteps(1 + (len(c.locals)+len(p.captures))/8)
+	c.state.ChargeSteps(1 + len(p.captures)/4 + len(node.Value)/BytesPerStep)
 	if index = slices.IndexFunc(p.captures, func(captured capture) bool { return captured.name == node.Value }); index >= 0 {
 		return scopeUpvalue, index
 	}

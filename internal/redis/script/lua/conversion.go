@@ -8,7 +8,11 @@ import (
 	"strings"
 )
 
-const whitespace = " \t\n\v\f\r"
+const (
+	whitespace = " \t\n\v\f\r"
+	// A float64 represents every integer of maxExactDigitCount digits.
+	maxExactDigitCount = 15
+)
 
 // TruncateNumber converts as C does on x86-64, where every number outside the range gives the lowest integer.
 func TruncateNumber(number float64) int64 {
@@ -31,13 +35,15 @@ func (s *State) ConvertToNumber(value Value) (number float64, isNumber bool) {
 	if number, isNumber = parseShortInteger(text); isNumber {
 		return number, true
 	}
-	number, isNumber = parseNumber(text)
-	s.ChargeSteps(getParseStepCount(text, number))
+	s.ChargeSteps(12)
+	if number, isNumber = parseNumber(text); isNumber {
+		s.ChargeSteps(getRoundingStepCount(text, number))
+	}
 	return number, isNumber
 }
 
 func parseShortInteger(text string) (number float64, isInteger bool) {
-	if text == "" || len(text) > 15 {
+	if text == "" || len(text) > maxExactDigitCount {
 		return 0, false
 	}
 	integer := 0
@@ -50,11 +56,10 @@ func parseShortInteger(text string) (number float64, isInteger bool) {
 	return float64(integer), true
 }
 
-// getParseStepCount returns the cost of parseNumber. Long mantissas and large exponents can need multiprecision arithmetic.
-func getParseStepCount(text string, number float64) int {
-	hasExponent := strings.ContainsAny(text, "eE")
-	if len(text) <= 16 && !hasExponent {
-		return 12
+// getRoundingStepCount returns the cost of the multiprecision arithmetic that parsing a long mantissa or an exponent can need.
+func getRoundingStepCount(text string, number float64) int {
+	if len(text) <= maxExactDigitCount && !strings.ContainsAny(text, "eE") {
+		return 0
 	}
 	_, exponent := math.Frexp(number)
 	if (number == 0 || !IsFinite(number)) && strings.ContainsAny(text, "123456789") {

@@ -29,8 +29,7 @@ func NewGlobals(extensions map[string]Value, getMissing Builtin) *Table {
 		"pairs": func(s *State, a Arguments) Value { return s.PushResults(next, a.requireKind(s, 0, KindTable), Nil) },
 		"pcall": runPcall,
 		"rawequal": func(s *State, a Arguments) Value {
-			s.chargeComparison(a.requireValue(s, 0), a.requireValue(s, 1))
-			return WrapBoolean(isRawEqual(a[0], a[1]))
+			return WrapBoolean(s.isIdentical(a.requireValue(s, 0), a.requireValue(s, 1)))
 		},
 		"rawget": func(s *State, a Arguments) Value { return a.requireTable(s, 0).GetValue(s, a.requireValue(s, 1)) },
 		"rawset": func(s *State, a Arguments) Value {

@@ -42,7 +42,7 @@ func (s *State) getBinaryMetamethod(left, right Value, event string) Value {
 
 // getCommonMetamethod returns nil unless both values have the same handler.
 func (s *State) getCommonMetamethod(left, right Value, event string) Value {
-	if handler := s.getMetamethod(left, event); isRawEqual(handler, s.getMetamethod(right, event)) {
+	if handler := s.getMetamethod(left, event); s.isIdentical(handler, s.getMetamethod(right, event)) {
 		return handler
 	}
 	return Nil
@@ -127,9 +127,14 @@ func (s *State) chargeComparison(left, right Value) {
 	s.ChargeBytes(min(len(left.GetString()), len(right.GetString())))
 }
 
-func (s *State) isEqual(at *location, left, right Value) bool {
+// isIdentical is isRawEqual with its charge.
+func (s *State) isIdentical(left, right Value) bool {
 	s.chargeComparison(left, right)
-	if isRawEqual(left, right) {
+	return isRawEqual(left, right)
+}
+
+func (s *State) isEqual(at *location, left, right Value) bool {
+	if s.isIdentical(left, right) {
 		return true
 	}
 	if left.kind != KindTable || right.kind != KindTable {
