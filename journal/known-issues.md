@@ -9,12 +9,6 @@
 | Argued only | Designs were rejected without being built |
 | No attempt | Nothing was built for what remains |
 
-## Lost writes
-
-| Issue and journal file | Expected failure | State | Note |
-|---|---|---|---|
-| [`paused-leader-reorders-writes`](bugs/write-outlives-machine-pause.md) | `TestPausedLeaderRefusesWriteInTransit` | Argued only | The known fix adds a round trip to the writes of busy keys |
-
 ## Outages
 
 | Issue and journal file | Expected failure | State | Note |

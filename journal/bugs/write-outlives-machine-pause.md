@@ -41,5 +41,17 @@ its timeout to the receiver's sample. The options for a write that has no such p
 paused for *d* just after the arrival, and their wall clocks are behind by *d*. Elapsed clocks have arbitrary origins, so every clock reading and message of these nodes is the same in both.
 A system that accepts the write in the first execution accepts it in the second.
 
-**What remains** is `paused-leader-reorders-writes`. A leader judges deadlines by its own clock, and a later write of its own client carries no evidence of the pause. It could wait for an echo between
-two writes of a key, which would add a round trip to the writes of busy keys. That was not built.
+**A third round** fixed the leader itself. It judges deadlines by its own clock, so after a pause it accepted a timed-out write behind a later one of its own client (`paused-leader-*`).
+
+| Option | Result |
+|---|---|
+| Wait for an echo between two writes of a key | Not built: every write of a busy key would wait a round trip, and with it the later writes of its origin |
+| Followers reject the appends of a paused leader | Not built: the leader's own log has both entries, and it can win the next election with them |
+| A proposal states the age of its sample of the leader's clock | Not built: a lease reply that waited in the paused machine's socket makes an old sample look new |
+| Hold each unchecked proposal before the leader receives it | Built. Renewals that waited there did not protect their keys from seals (rule R10), and two tests of that rule failed |
+| Hold it in the leader's queue, like one whose record is loading | Chosen. Only the later write of a harmful pair needs a check, and another node's proposal brings its own evidence: its sender's elapsed time |
+
+**Cost.** A write that a client sends to the leader of its range waits one round trip to the leader's nearest peer. On world40 those are one write in 40, and the fastest ones, because they skip the path to the leader.
+During a rolling upgrade, the proposals of older nodes wait too.
+
+A sole voter that reaches no peer does not wait. It receives the same bytes at the same readings of its clock whether or not it was paused before two clients' writes arrived, so it cannot tell the two executions apart.

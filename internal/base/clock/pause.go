@@ -16,13 +16,18 @@ type PauseDetector struct {
 // the reply at its time sentAt, after it had received the request of the local time echoAt.
 func (d *PauseDetector) CheckReply(now *Reading, echoAt, sentAt Instant) (hasPaused bool) {
 	hasReference := d.HasReference(now)
-	if hasReference && sentAt > d.getMaxVoterTime(now.Elapsed).Add(timestampError) {
+	if hasReference && !d.IsTimeExplained(now, sentAt) {
 		return true
 	}
 	if !hasReference || echoAt > d.localTime && sentAt < d.getMaxVoterTime(echoAt) {
 		d.localTime, d.voterTime = echoAt, sentAt
 	}
 	return false
+}
+
+// IsTimeExplained reports whether the earlier replies show that the other clock can have reached sentAt without a local pause.
+func (d *PauseDetector) IsTimeExplained(now *Reading, sentAt Instant) bool {
+	return d.HasReference(now) && sentAt <= d.getMaxVoterTime(now.Elapsed).Add(timestampError)
 }
 
 // HasReference reports whether the next reply can reveal a pause.

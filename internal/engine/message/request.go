@@ -29,11 +29,16 @@ func (m Deadline) appendTo(buffer []byte) []byte {
 	return wire.AppendUvarints(buffer, field.EncodeInstant(m.ReferenceAt), field.EncodeDuration(m.Duration), uint64(m.Process))
 }
 
-func readDeadline(r *wire.Reader) (decoded Deadline) {
-	if r.HasMore() {
-		decoded.ReferenceAt = field.ReadInstant(r)
+// readOptionalInstant returns zero at the end of a record.
+func readOptionalInstant(r *wire.Reader) clock.Instant {
+	if !r.HasMore() {
+		return 0
 	}
-	if decoded.ReferenceAt != 0 {
+	return field.ReadInstant(r)
+}
+
+func readDeadline(r *wire.Reader) (decoded Deadline) {
+	if decoded.ReferenceAt = readOptionalInstant(r); decoded.ReferenceAt != 0 {
 		decoded.Duration, decoded.Process = field.ReadDuration(r), rangelog.ProcessID(r.ReadUvarint())
 	}
 	return decoded
@@ -80,19 +85,21 @@ type Proposal struct {
 	Payload  []byte
 	Deadline Deadline
 	Arrival  Arrival
+	// SentAt is the sender's elapsed time, as in LeaseRequest. It is zero from wire version 8, which also ignores it.
+	SentAt clock.Instant
 }
 
 // AppendTo implements Record.
 func (m *Proposal) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
 	buffer, offset := beginRecord(buffer, ProposalKind, rangeID, uint64(m.Origin), m.Sequence, uint64(m.OriginNode), m.Previous, m.AfterIndex,
 		wire.EncodeBool(m.IsResent), uint64(m.Priority), m.RelayCount, field.EncodeDuration(m.Age))
-	var scratch [maxDeadlineSize + maxArrivalSize]byte
+	var scratch [maxDeadlineSize + maxArrivalSize + binary.MaxVarintLen64]byte
 	trailer := m.Deadline.appendTo(scratch[:0])
-	if m.Arrival.Time != 0 {
+	if m.Arrival.Time != 0 || m.SentAt != 0 {
 		if len(trailer) == 0 {
 			trailer = append(trailer, 0) // The ReferenceAt of no deadline.
 		}
-		trailer = wire.AppendUvarints(trailer, uint64(m.Arrival.Time), m.Arrival.CommittedIndex)
+		trailer = wire.AppendUvarints(trailer, uint64(m.Arrival.Time), m.Arrival.CommittedIndex, field.EncodeInstant(m.SentAt))
 	}
 	return finishWithTrailer(buffer, offset, m.Payload, trailer)
 }
@@ -103,7 +110,7 @@ func (d *Decoder) ReadProposal() Proposal {
 	return Proposal{
 		RequestID: d.ReadRequestID(), OriginNode: field.ReadNodeID(r), Previous: r.ReadUvarint(), AfterIndex: r.ReadUvarint(),
 		IsResent: r.ReadBool(), Priority: r.ReadUvarint(), RelayCount: r.ReadUvarint(), Age: field.ReadDuration(r), Payload: r.ReadBytes(),
-		Deadline: readDeadline(r), Arrival: readArrival(r),
+		Deadline: readDeadline(r), Arrival: readArrival(r), SentAt: readOptionalInstant(r),
 	}
 }
 

@@ -16,6 +16,12 @@ type pauseState struct {
 	handledAt atomic.Int64
 	// suspendedTime is the part of the elapsed time that reported suspends may have inflated.
 	suspendedTime time.Duration
+	check         pauseCheckState
+}
+
+// getPossibleResumeTime returns the time up to which a pause of unknown length may have stopped the deadlines of writes, or zero.
+func (e *Engine) getPossibleResumeTime() clock.Instant {
+	return max(e.clock.reading.ResumedAt, e.clock.pause.check.suspectedAt)
 }
 
 // getRunningTime returns an elapsed time that never advances too fast, which holders can compare with their own.
@@ -55,13 +61,16 @@ const maxDetectorAge = time.Minute
 // mayPrecedeResume reports whether a pause of unknown length may have outlasted the write's deadline (rule R5). A client's
 // write can have waited for the engine since its timeout began.
 func (op *operation) mayPrecedeResume() bool {
-	resumedAt := op.replica.engine.clock.reading.ResumedAt
+	resumedAt := op.replica.engine.getPossibleResumeTime()
 	return op.arrivedAt <= resumedAt || resumedAt != 0 && op.hop == message.FromClient && op.deadline <= resumedAt.Add(clientTimeout)
 }
 
 // expireQueuedProposals follows a resume, for the same reason.
 func (e *Engine) expireQueuedProposals() {
-	expireProposal := func(p *proposal) { p.acceptDeadline = min(p.acceptDeadline, e.clock.now) }
+	expireProposal := func(p *proposal) {
+		p.acceptDeadline = min(p.acceptDeadline, e.clock.now)
+		p.isRefused = p.isRefused || e.isUnchecked(p) // An overdue write may have been accepted after it.
+	}
 	for _, r := range e.replicaList {
 		if r.voter == nil {
 			continue

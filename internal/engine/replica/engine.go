@@ -349,6 +349,7 @@ func (e *Engine) flush() {
 	e.postponeOverdueEntries()
 	e.startLogWrite()
 	e.flushDueAt = e.postponement.nextDueAt
+	e.requestEchoIfNeeded()
 	if len(e.dirtyVoters) > 0 || e.leadership.admission.Queue.GetTotalCost() > 0 {
 		e.requestFlush()
 	}
@@ -381,6 +382,7 @@ func (e *Engine) runTick() {
 	e.tickBudget = tickBudget{rosterChanges: entryCount, seals: entryCount, transfers: entryCount / 4, recoveries: 512, optionalForwards: optionalForwardsPerTick}
 	e.checkClock()
 	e.renewLeases(stall)
+	e.restartPauseCheckIfNeeded()
 	e.detectLapsedHolders(stall)
 	e.detectStalledHolders()
 	e.updateHealth()

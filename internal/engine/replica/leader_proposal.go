@@ -28,6 +28,8 @@ type proposal struct {
 	// acceptDeadline is Deadline in this node's elapsed time, or zero.
 	acceptDeadline clock.Instant
 	timeoutStart   timeoutStart
+	// needsPauseCheck is set if the sender's clock does not rule out an earlier pause of this machine.
+	needsPauseCheck bool
 
 	receivedAt clock.Instant
 	copiedTo   *peer                        // The last candidate that got a copy.
@@ -46,7 +48,7 @@ type proposal struct {
 	// entryExpansionBytes is by how many bytes the entry exceeded the request at its last evaluation.
 	entryExpansionBytes int
 	expansionPriority   policy.ExpansionPriority
-	// isRefused marks an accepted proposal whose records have no room, and isDropped one that has left the queue.
+	// isRefused marks an accepted proposal whose records have no room or whose pause check has failed, and isDropped one that has left the queue.
 	isRefused, isDropped bool
 }
 
@@ -57,7 +59,7 @@ func (p *proposal) getMemorySize() int64 {
 func (r *replica) sendProposal(target *peer, p *proposal) {
 	outbox := r.engine.getProposalOutbox(target)
 	p.Age = r.engine.clock.now.Sub(p.startedAt) + target.roundTrip.GetEstimate()/2
-	p.Deadline = r.engine.encodeDeadline(target, p.acceptDeadline, p.timeoutStart)
+	p.Deadline, p.SentAt = r.engine.encodeDeadline(target, p.acceptDeadline, p.timeoutStart), r.engine.clock.now
 	*outbox = p.AppendTo(*outbox, r.id)
 }
 
@@ -71,6 +73,9 @@ func (r *replica) receiveProposal(p *proposal) {
 		p.Arrival = current
 	}
 	e.leadership.proposalBytes += p.getMemorySize()
+	if p.needsPauseCheck {
+		e.clock.pause.check.neededAt = p.receivedAt
+	}
 	if v.leader != nil {
 		v.orderProposal(p)
 	} else {
@@ -148,7 +153,7 @@ func (v *voter) loadRecords(p *proposal) (isLoaded bool) {
 }
 
 // blockedProposals describes the accepted proposals that cannot be appended yet. A later one waits for those of its origin,
-// and for those of its slot, whose clients may have had UNCERTAIN: an undetected pause of the machine can outlast any deadline.
+// and for those of its slot, whose clients may have had UNCERTAIN.
 type blockedProposals struct {
 	origins []rangelog.ProcessID
 	slots   map[topology.Slot]bool
@@ -158,10 +163,14 @@ func (b *blockedProposals) hasPredecessor(p *proposal) bool {
 	return slices.Contains(b.origins, p.Origin) || b.slots[p.request.Slot]
 }
 
-func (b *blockedProposals) addProposal(p *proposal) {
-	if !slices.Contains(b.origins, p.Origin) {
-		b.origins = append(b.origins, p.Origin)
+func (b *blockedProposals) addOrigin(origin rangelog.ProcessID) {
+	if !slices.Contains(b.origins, origin) {
+		b.origins = append(b.origins, origin)
 	}
+}
+
+func (b *blockedProposals) addProposal(p *proposal) {
+	b.addOrigin(p.Origin)
 	if b.slots == nil {
 		b.slots = map[topology.Slot]bool{}
 	}
@@ -200,7 +209,12 @@ func (v *voter) processProposals() {
 			v.requestStep()
 			return false
 		}
-		if isBehindLateRenewal || blocked.hasPredecessor(p) || p.Arrival.Time > maxArrivalTime || !v.loadRecords(p) {
+		isUnchecked := v.awaitPauseCheck(p)
+		if isUnchecked && !e.hasDeadlinePassed(p.acceptDeadline) && !v.isLateRenewal(p) {
+			blocked.addOrigin(p.Origin) // The other origins' writes of a busy key do not wait.
+			return false
+		}
+		if isBehindLateRenewal || isUnchecked || blocked.hasPredecessor(p) || p.Arrival.Time > maxArrivalTime || !v.loadRecords(p) {
 			blockProposal(p)
 			return false
 		}

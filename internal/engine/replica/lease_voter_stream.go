@@ -30,6 +30,7 @@ type voterStream struct {
 	lastRequestAt clock.Instant
 	stallEndsAt   clock.Instant // When its last silence no longer delays a release at any voter.
 	clockRequest  clockRequest  // Of the latest renewal.
+	clock         holderClock
 	isGranted     bool
 	exclusion     policy.Exclusion
 	// leadRoundTrip is roundTrip from before any exclusion, so that the queues of an excluded holder do not raise the lead.
@@ -225,6 +226,7 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 	if len(s.feed.heldReplicas) == 0 && !e.hasBacklog() {
 		s.feed.completeAt = request.SentAt
 	}
+	e.recordHolderClock(s, request)
 	e.recordSiteConfirmation(s, request.ConfirmedAt)
 	s.state.AnswerRequest(request.SentAt, e.decideGrant(s, request.ConfirmedAt), e.clock.now)
 }

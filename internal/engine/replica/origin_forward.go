@@ -130,7 +130,7 @@ func (e *Engine) receiveRequestRecords(from *peer, d *message.Decoder) {
 			if request := e.decodeRequest(d, received.Payload, received.Priority); d.IsValid() && !e.isReferenceObsolete(received.Deadline) {
 				e.getReplica(d.Range).receiveProposal(&proposal{
 					Proposal: received, request: request, startedAt: e.clock.now.Add(-received.Age), receivedAt: e.clock.now, acceptDeadline: e.decodeDeadline(received.Deadline),
-					timeoutStart: e.getTimeoutStart(request),
+					timeoutStart: e.getTimeoutStart(request), needsPauseCheck: !e.isPauseExcludedBySender(from, received.SentAt),
 				})
 			}
 		case message.RefusalKind:

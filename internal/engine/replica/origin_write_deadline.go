@@ -26,6 +26,8 @@ type clockReference struct {
 	continuousSince clock.Instant
 	// maxWallOffset is an upper bound of the peer's wall time minus its running time, or zero if it has reported none.
 	maxWallOffset int64
+	// minLocalWallOffset is a lower bound of the peer's wall time minus this node's elapsed time, or zero.
+	minLocalWallOffset int64
 }
 
 func (e *Engine) recordClockReference(p *peer, reply message.LeaseReply) {
@@ -46,6 +48,9 @@ func (e *Engine) recordClockReference(p *peer, reply message.LeaseReply) {
 			p.reference.continuousSince = e.clock.now
 		}
 		p.reference.sentAt, p.reference.receivedAt = reply.SentAt, e.getRunningTime()
+		if p != e.self {
+			e.recordPauseCheck(p.reference.continuousSince, reply.EchoAt)
+		}
 	}
 }
 
@@ -75,7 +80,7 @@ func (e *Engine) encodeDeadline(target *peer, deadline clock.Instant, start time
 // isReferenceObsolete reports whether the deadline refers to another process, or to a time before a resume, since the running time omits the suspend.
 func (e *Engine) isReferenceObsolete(encoded message.Deadline) bool {
 	referenceAt := encoded.ReferenceAt.Add(e.clock.pause.suspendedTime)
-	return encoded.ReferenceAt != 0 && (encoded.Process != e.processID || referenceAt <= e.clock.reading.ResumedAt)
+	return encoded.ReferenceAt != 0 && (encoded.Process != e.processID || referenceAt <= e.getPossibleResumeTime())
 }
 
 // decodeDeadline takes a deadline as past if its reference is obsolete.

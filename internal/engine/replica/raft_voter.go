@@ -39,6 +39,8 @@ type voter struct {
 	blockerExpiresAt clock.Instant // No later than the blocker's expiry, by what is known so far.
 	orphanResolvedAt clock.Instant // When every feed source can resolve the last orphaned intent.
 	proposals        []*proposal
+	// awaitsPauseCheck is set while the voter is in pauseCheckState.waitingVoters.
+	awaitsPauseCheck bool
 	leader           *leader
 	recovery         *recoveryState
 	election         election

@@ -54,6 +54,7 @@ var clockBoundScenarios = []scenario{
 		s.hasWrongClocks = true
 		var read *operation
 		sample, write := s.sampleClock(4), s.startTemplate(1, "SET key id")
+		s.runUntil(func() bool { return s.getLastVisibilityTime() > write.calledAt })
 		s.runFor(140 * time.Millisecond) // The node has acknowledged the intent.
 		s.isolateNode(4)
 		s.pauseMachine(4, 400*time.Millisecond, func() {

@@ -1,16 +1,12 @@
 package sim
 
 import (
-	"testing"
+	"fmt"
 	"time"
-
-	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/redis/command"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 	"github.com/leasekv/leasekv/internal/testing/model"
 )
 
@@ -28,18 +24,14 @@ var pausedWriteScenarios = []scenario{
 	}},
 	{"paused-write-waits-at-voter", 3, 1, useScheduledWrites, func(s *simulation) {
 		s.keepFirstLeader()
-		s.stallRecordLoads(s.now + 5130*time.Millisecond)
+		s.stallRecordLoads(s.now + 6500*time.Millisecond)
 		write := s.startTemplate(4, "SET key id XX")
 		s.runFor(2 * s.maxLatency)
 		s.pauseLeaderWithWrite(write)
 	}},
-	{"paused-write-waits-behind-other-slot", 3, 1, func(chosen *settings) {
-		useScheduledWrites(chosen)
-		chosen.slotCount = 2
-	}, func(s *simulation) {
+	{"paused-write-waits-behind-other-slot", 3, 1, useTwoScheduledSlots, func(s *simulation) {
 		s.keepFirstLeader()
-		s.stallRecordLoads(s.now + 5130*time.Millisecond)
-		s.startCommand(s.getNode(4).process, s.slots[1], step{kind: findStepKind("SET key id XX")})
+		s.startLoadingWrite(4)
 		write := s.startTemplate(4, "SET key id")
 		s.runFor(2 * s.maxLatency)
 		s.pauseLeaderWithWrite(write)
@@ -49,8 +41,8 @@ var pausedWriteScenarios = []scenario{
 		s.fillWindows(2, 5*time.Second+10*s.maxLatency)
 		s.submitValue(4, "earlier", command.PipelinedPriority)
 		s.runFor(2 * s.maxLatency)
-		s.delayPauseDetection()
 		s.pauseMachine(1, 5*time.Second, func() {})
+		s.waitUntilPauseDetected()
 		s.requireLaterValue(s.submitValue(1, "later", command.UnpipelinedPriority))
 	}},
 	{"paused-write-waits-at-bulk-origin", 3, 1, useScheduledWrites, func(s *simulation) {
@@ -64,6 +56,11 @@ var pausedWriteScenarios = []scenario{
 		})
 		s.requireLaterValue(reply)
 	}},
+	{"paused-leader-gets-overdue-write", 3, 1, useScheduledWrites, writeInTransit{laterOrigin: 1}.runScript},
+	{"paused-leader-gets-remote-write", 3, 1, useScheduledWrites, writeInTransit{laterOrigin: 2}.runScript},
+	{"paused-leader-queues-overdue-write", 3, 1, useTwoScheduledSlots, writeInTransit{laterOrigin: 1, isQueued: true}.runScript},
+	{"paused-leader-outlasts-peers", 3, 1, useTwoScheduledSlots, writeInTransit{laterOrigin: 1, isQueued: true, restartedNodes: nodeIDs{2, 4}}.runScript},
+	{"paused-sole-voter-gets-overdue-write", 1, 2, useScheduledWrites, writeInTransit{laterOrigin: 1}.runScript},
 	{"paused-write-is-not-forwarded", 3, 1, useNeighborsAndScheduledWrites, pausedForward{silenceDuration: 100 * time.Millisecond}.runScript},
 	{"paused-write-reaches-only-holder", 3, 1, useNeighborsAndScheduledWrites, pausedForward{silenceDuration: time.Second, requestDelay: 5 * time.Second}.runScript},
 	{"paused-write-meets-late-clock", 3, 1, useNeighborsAndScheduledWrites, pausedForward{silenceDuration: 100 * time.Millisecond, holderOffset: -6 * time.Second}.runScript},
@@ -71,15 +68,30 @@ var pausedWriteScenarios = []scenario{
 		pausedForward{silenceDuration: 100 * time.Millisecond, requestDelay: 5 * time.Second, holderOffset: -6 * time.Second}.runScript},
 }
 
+func useTwoScheduledSlots(chosen *settings) {
+	useScheduledWrites(chosen)
+	chosen.slotCount = 2
+}
+
+// startLoadingWrite keeps the origin's next writes in the leader's queue until after a pause of 5 s. It is no renewal, which would delay all origins.
+func (s *simulation) startLoadingWrite(origin topology.NodeID) {
+	s.stallRecordLoads(s.now + 6500*time.Millisecond)
+	prefix := s.slots[1].keys[0].name
+	request, err := command.Parse(2, [][]byte{[]byte("DEL"), fmt.Appendf(nil, "%s:1", prefix), fmt.Appendf(nil, "%s:2", prefix)})
+	s.requireNoError(err)
+	s.submitRequest(origin, request, command.PipelinedPriority)
+}
+
 // runPausedWrite requires that a write whose first copy is lost does not overwrite one that starts after its timeout.
 func (s *simulation) runPausedWrite(origin topology.NodeID, duration time.Duration) {
 	s.hasWrongClocks = true
 	var later *operation
-	s.dropMessages(nodeIDs{origin}, nodeIDs{1, 2, 3}, transport.RequestChannel, transport.RaftChannel)
+	s.addLinkFault(answerTimeout, linkFault{lossChance: 1, isAffected: func(from, to *node, channel transport.Channel) bool {
+		return from.id == origin && to.id <= 3 && (channel == transport.RequestChannel || channel == transport.RaftChannel)
+	}})
 	s.startTemplate(origin, "SET key id")
 	s.pauseMachine(origin, duration, func() {
 		s.runFor(answerTimeout)
-		s.healLinks()
 		later = s.runTemplate(2, "SET key id")
 	})
 	s.runFor(answerTimeout)
@@ -114,7 +126,16 @@ func (c pausedForward) runScript(s *simulation) {
 // pauseLeaderWithWrite pauses node 1 until write has ended, and requires that it does not overwrite a later one of node 1.
 func (s *simulation) pauseLeaderWithWrite(write *operation) {
 	s.pauseMachine(1, 5*time.Second, func() { s.runUntil(func() bool { return write.outcome != pending }) })
-	later := s.startTemplate(1, "SET key id") // It needs no record, so it could overtake the other.
+	s.waitUntilPauseDetected()
+	s.requireNoOverwrite(s.startTemplate(1, "SET key id")) // It needs no record, so it could overtake the other.
+}
+
+func (s *simulation) waitUntilPauseDetected() {
+	s.runUntil(func() bool { return s.getNode(1).process.engine.GetStatus().ClockPauseCount > 0 })
+	s.runFor(time.Millisecond)
+}
+
+func (s *simulation) requireNoOverwrite(later *operation) {
 	s.runFor(answerTimeout)
 	if read := s.runTemplate(2, "GET key"); later.outcome == succeeded {
 		s.requireCurrentValue(read, later)
@@ -143,21 +164,32 @@ func (s *simulation) requireLaterValue(reply *string) {
 	}
 }
 
-func TestPausedLeaderRefusesWriteInTransit(t *testing.T) {
-	chosen := getScenarioSettings(3, 1)
-	useScheduledWrites(&chosen)
-	violation := runScript(1, getTraceOutput(), chosen, func(s *simulation) {
-		s.waitUntilServing()
-		s.runUntil(func() bool { return isLeader(s.getNode(1)) })
+// writeInTransit reaches node 1 just after its pause, and after a write that began later.
+type writeInTransit struct {
+	laterOrigin    topology.NodeID
+	restartedNodes nodeIDs // During the pause.
+	isQueued       bool    // The write cannot overtake the later one.
+}
+
+func (c writeInTransit) runScript(s *simulation) {
+	const pauseDuration = 5 * time.Second
+	origin := s.nodes[len(s.nodes)-1].id
+	if s.hasWrongClocks = true; len(s.cluster.GetVoters(0)) > 1 {
 		s.keepFirstLeader()
-		s.stallMessages(5*time.Second+time.Millisecond, nodeIDs{4}, allNodes, transport.RequestChannel)
-		s.delayPauseDetection()
-		s.pauseLeaderWithWrite(s.startTemplate(4, "SET key id"))
-	}).Violation
-	if violation != nil {
-		require.Equal(t, "stale-read", violation.Kind, violation)
 	}
-	assert.Nil(knownissue.ExpectFailure(t, "paused-leader-reorders-writes"), violation)
+	s.stallMessages(pauseDuration+2*s.maxLatency, nodeIDs{origin}, allNodes, transport.RequestChannel)
+	s.delayPauseDetection()
+	if c.isQueued {
+		s.startLoadingWrite(origin)
+	}
+	write := s.startTemplate(origin, "SET key id")
+	s.pauseMachine(1, pauseDuration, func() {
+		s.runUntil(func() bool { return write.outcome != pending })
+		s.crashNodes(c.restartedNodes...)
+		s.startNodes(c.restartedNodes...)
+	})
+	s.runFor(s.maxLatency * 3 / 2) // The other nodes then count node 1 as live.
+	s.requireNoOverwrite(s.startTemplate(c.laterOrigin, "SET key id"))
 }
 
 // delayPauseDetection keeps the lease replies from node 1 until a pause of 5 s has ended.

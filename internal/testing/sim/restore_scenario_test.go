@@ -258,7 +258,10 @@ func (s *simulation) writeOnlyToRaftLogs(writeCount int) disk {
 	entryCount, last := len(s.getStoredLog(1).Entries), s.startWrite(1, 0)
 	s.runUntil(func() bool { return len(s.getStoredLog(1).Entries) > entryCount })
 	s.getNode(1).diskStalledUntil[replica.LogQueue] = s.now + s.leasePeriod/4
-	s.runUntil(func() bool { return last.outcome == succeeded })
+	s.runUntil(func() bool { // The checks learn of a write from a store.
+		_, isStored := s.identifyWrites(s.slots[len(s.slots)-1])[last.id]
+		return last.outcome == succeeded && isStored
+	})
 	synced := s.getNode(1).disk.cloneDisk()
 	s.crashNodes(1, 2)
 	s.getNode(1).disk = synced
