@@ -29,4 +29,4 @@ file descriptors that the store needs for a new segment.
   got `TRYAGAIN`, with 45 collections a second. A heap limit that was 8 MiB higher showed no gain on a still busier machine, and was not kept.
 - One `statfs` per Append took 2.5% of a small node's CPU. Small Appends now reuse a measurement for 10 ms.
 
-Another process that fills the disk between a measurement and a write still stops the node.
+[Voters with full disks](full-disks.md) later replaced the wait of the Raft log, and reserved space against other programs.

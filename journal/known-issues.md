@@ -16,11 +16,7 @@
 | [`saturated-voters`](bugs/saturated-voters-livelock.md) | `TestReadsSucceedBesideSaturatedVoters` | Attempt failed; no fix possible |  |
 | [`partition-delays-next-failover`](bugs/partition-delays-next-failover.md) | `TestEarlierPartitionDelaysNoFailoverOnContendedCPUs` | Attempt failed | Two forms fix it in the simulator, but fail more writes under recurring stalls |
 | [`stop-in-partial-partition`](bugs/stop-in-partial-partition.md) | `TestLeavingLeaderChoosesVoterThatKeepsMajority` | No attempt | Partly fixed |
-| [`paused-majority-fails-reads`](bugs/paused-majority-fails-reads.md) | `TestReadsOfOtherKeysContinueWhileVotersArePaused` | Argued only | Partly fixed |
-| [`raft-log-fills-small-disk`](bugs/raft-log-fills-small-disk.md) | `TestCompactionEndsAPauseCausedByTheRaftLog` | Attempt failed | A smaller memory budget prevented it, but refused writes without a shortage |
 | [`write-overload-of-slow-links`](bugs/slow-link-collapse.md) | `TestNewLeaderSendsALargeEntryOnce`, `TestWritesBeyondASlowUplinkAreRefused`, `TestWritesBeyondTheDownlinkOfHoldersFailNoRead` | Attempt failed | Partly fixed. One design is unbuilt |
-| [`idle-leader-with-stalled-reads`](bugs/idle-leader-with-stalled-reads.md) | `TestConditionalWriteSucceedsAtIdleLeaderWithStalledReads` | Argued only | A check of read delay could move leaderships under ordinary load |
-| [`paused-voter-blocks-recovery`](bugs/paused-voter-blocks-recovery.md) | `TestPausedLogTakesTheEntriesQueuedBeforeItsPause` | Attempt failed | Partly fixed. A further fix was undone |
 | [`site-fails-with-two-votes`](bugs/site-fails-with-two-votes.md) | `TestSiteFailsAtEachStepOfNodeDrain`, `TestTwoSitesFailAtEachStepOfNodeDrain` | Attempt failed | Removing first moved the outage to the other voters. Joint consensus is unbuilt |
 | [`node-knows-no-current-peer`](bugs/absent-node-never-rejoins.md) | `TestNodeRejoinsAfterEveryPeerWasReplaced` | Attempt failed |  |
 | [`abandoned-epoch-at-old-release`](bugs/lossless-recovery-not-repeatable.md) | `TestAbandonedEpochWithoutAncestryStopsNoRange` | No fix possible |  |

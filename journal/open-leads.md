@@ -7,9 +7,6 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 | Known issue | Design | Obstacle |
 |---|---|---|
 | `write-overload-of-slow-links` | Holders report their feed lag, and the commit window counts it | |
-| `paused-voter-blocks-recovery` | Voter metadata overtakes the entries that wait for space | An answer describes the log in memory, which must then be durable |
-| `paused-majority-fails-reads` | A leader proposes nothing during a pause | Voters do not report a pause |
-| `raft-log-fills-small-disk` | Leaders limit writes in progress by the voters' available space, and a paused log frees compacted segments | Voters do not report their space, and a rotation needs some |
 
 ## Possible losses and wrong answers
 

@@ -55,7 +55,7 @@ func (s *server) newResolver() *peersocket.Resolver {
 		saved[host] = addresses
 		content, err := json.Marshal(saved)
 		if err == nil {
-			err = disk.ReplaceFile(disk.OS{}, path, content, disk.PrivateFileMode)
+			err = disk.ReplaceFile(s.capacity.reserve.WrapFileSystem(disk.OS{}), path, content, disk.PrivateFileMode)
 		}
 		if err != nil {
 			s.logger.Warn("cannot save the addresses of a host", "host", host, "error", err)

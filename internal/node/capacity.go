@@ -24,8 +24,7 @@ import (
 
 const (
 	capacityCheckInterval = 250 * time.Millisecond
-	// An Append below smallWriteBytes needs no measurement within measurementLifetime of one that found nothing critical.
-	smallWriteBytes     = 1 << 20
+	// The Raft log repeats a measurement of the disk after measurementLifetime.
 	measurementLifetime = 10 * time.Millisecond
 	// fixedFileCount covers the listeners, the Raft log and the admin port's connections.
 	fixedFileCount = 32
@@ -38,8 +37,10 @@ type capacityMonitor struct {
 	getRangeSizes       func(rangeCount int) []int64
 	reserveCommitSpace  func([]storage.Update)
 	peerConnectionCount atomic.Int64
-	// pendingLogBytes is the size of the current Append, which after a wait has everything that arrived meanwhile.
-	pendingLogBytes  atomic.Int64
+	ledger              capacity.Ledger
+	reserve             disk.Reserve
+	// applyingBytes is the size of the values for which calls of Apply need space.
+	applyingBytes    atomic.Int64
 	lastUsage        atomic.Pointer[capacity.Usage]
 	logAppendLatency status.LatencyRecorder
 	stopped          chan struct{}
@@ -65,10 +66,16 @@ func (s *server) readLimits() (func() error, error) {
 	return nil, err
 }
 
+// openReserve follows the lock of the data directory. The capacity checks allocate the file.
+func (s *server) openReserve() (func() error, error) {
+	return s.capacity.reserve.Close, s.capacity.reserve.OpenFile(s.directory.GetPath(datadir.ReserveName))
+}
+
 func (m *capacityMonitor) measureUsage() capacity.Usage {
 	usage := m.getStoreUsage()
 	usage.FileCount += m.peerConnectionCount.Load() + fixedFileCount
-	usage.AvailableDiskBytes = max(0, usage.AvailableDiskBytes-m.pendingLogBytes.Load())
+	m.ledger.SetSpace(usage.AvailableDiskBytes-usage.ReservedDiskBytes, m.limits.GetMargin(usage))
+	usage.AvailableDiskBytes = max(0, usage.AvailableDiskBytes-m.ledger.GetUnloggedBytes()-m.applyingBytes.Load())
 	return usage
 }
 
@@ -76,10 +83,10 @@ func (m *capacityMonitor) isPaused() bool {
 	return m.limits.RateUsage(m.measureUsage()).Level == capacity.Critical
 }
 
-// waitForCapacity blocks while one of the resources is critical. The engine treats that like a disk that hangs.
-func (m *capacityMonitor) waitForCapacity(interruptions <-chan struct{}, resources ...capacity.Resource) (isInterrupted bool) {
+// waitForCapacity blocks while a resource is critical. The engine treats that like a disk that hangs.
+func (m *capacityMonitor) waitForCapacity(interruptions <-chan struct{}) (isInterrupted bool) {
 	for {
-		if rating := m.limits.RateUsage(m.measureUsage()); rating.Level < capacity.Critical || !slices.Contains(resources, rating.Resource) {
+		if !m.isPaused() {
 			return false
 		}
 		select {
@@ -92,10 +99,11 @@ func (m *capacityMonitor) waitForCapacity(interruptions <-chan struct{}, resourc
 	}
 }
 
-// wrapFileSystem makes a write of the running node wait if another process has filled the disk since the last measurement.
+// wrapFileSystem makes a write of the running node that finds the disk full take space from the reserve file, or else wait.
 func (m *capacityMonitor) wrapFileSystem(fileSystem disk.FileSystem) disk.FileSystem {
 	const minAvailableBytes = 1 << 20 // For the file system's own blocks.
-	return disk.RetryingFileSystem{FileSystem: fileSystem, WaitForSpace: func(path string, byteCount int64) (hasWaited bool) {
+	fileSystem = m.reserve.WrapFileSystem(fileSystem)
+	return disk.NewWaitingFileSystem(fileSystem, func(path string, byteCount int64) (hasWaited bool) {
 		for ; m.lastUsage.Load() != nil; hasWaited = true {
 			if space, err := fileSystem.GetSpace(filepath.Dir(path)); err != nil || space.AvailableBytes >= byteCount+minAvailableBytes {
 				break
@@ -107,7 +115,7 @@ func (m *capacityMonitor) wrapFileSystem(fileSystem disk.FileSystem) disk.FileSy
 			}
 		}
 		return hasWaited
-	}}
+	})
 }
 
 type limitedStore struct {
@@ -118,35 +126,27 @@ type limitedStore struct {
 func (s limitedStore) Apply(updates []storage.Update) error {
 	s.monitor.reserveCommitSpace(updates)
 	defer s.monitor.reserveCommitSpace(nil)
+	var valueBytes int64
+	for index := range updates {
+		for writeIndex := range updates[index].Writes {
+			valueBytes += int64(len(updates[index].Writes[writeIndex].Value))
+		}
+	}
+	s.monitor.applyingBytes.Add(valueBytes)
 	isOnlyClearing := len(updates) > 0 && !slices.ContainsFunc(updates, func(update storage.Update) bool { return !update.Clear || len(update.Writes) > 0 })
-	if !isOnlyClearing && s.monitor.waitForCapacity(s.monitor.interruptions, capacity.Disk, capacity.IndexMemory, capacity.FileDescriptors) {
+	isInterrupted := !isOnlyClearing && s.monitor.waitForCapacity(s.monitor.interruptions)
+	s.monitor.applyingBytes.Add(-valueBytes)
+	if isInterrupted {
 		return storage.ErrInterrupted
 	}
 	return s.Store.Apply(updates)
 }
 
+// limitedLog keeps the ledger current. It never waits for capacity: the engine has taken only the entries that fit.
 type limitedLog struct {
 	storage.Log
 	monitor    *capacityMonitor
 	measuredAt time.Time
-	// pausedBytes were appended in the current pause.
-	pausedBytes int64
-}
-
-// admitDuringPause lets the log take a part of the space that a pause leaves. A paused voter takes no entries, but the
-// others need its answers to recover (rule R6), and each follows a small append.
-func (l *limitedLog) admitDuringPause(updates []storage.LogUpdate, entryBytes int) bool {
-	const updateOverheadBytes, minAvailableBytes = 64, 1 << 20
-	usage := l.monitor.measureUsage()
-	if rating := l.monitor.limits.RateUsage(usage); rating.Level < capacity.Critical || rating.Resource != capacity.Disk {
-		return false
-	}
-	l.pausedBytes += int64(entryBytes)
-	for index := range updates {
-		l.pausedBytes += int64(len(updates[index].Metadata)) + updateOverheadBytes
-	}
-	// A pause begins at an eighth of the reserve, and garbage collection needs a sixteenth.
-	return l.pausedBytes <= l.monitor.limits.GetDiskReserveBytes()/32 && usage.AvailableDiskBytes >= minAvailableBytes
 }
 
 func (l *limitedLog) Append(updates []storage.LogUpdate) error {
@@ -156,17 +156,13 @@ func (l *limitedLog) Append(updates []storage.LogUpdate) error {
 			byteCount += len(entry.Data)
 		}
 	}
-	if byteCount >= smallWriteBytes || time.Since(l.measuredAt) > measurementLifetime {
-		l.monitor.pendingLogBytes.Store(int64(byteCount))
-		if !l.admitDuringPause(updates, byteCount) {
-			l.monitor.waitForCapacity(nil, capacity.Disk)
-			l.measuredAt, l.pausedBytes = time.Now(), 0
-		}
-		l.monitor.pendingLogBytes.Store(0)
-	}
 	startedAt := time.Now()
 	err := l.Log.Append(updates)
 	l.monitor.logAppendLatency.Record(time.Since(startedAt), 1)
+	if l.monitor.ledger.RecordWrite(int64(byteCount)); time.Since(l.measuredAt) > measurementLifetime {
+		l.monitor.measureUsage()
+		l.measuredAt = time.Now()
+	}
 	return err
 }
 
@@ -174,10 +170,14 @@ func (l *limitedLog) Append(updates []storage.LogUpdate) error {
 func (s *server) startCapacityChecks() (func() error, error) {
 	m := &s.capacity
 	var previous capacity.Rating
+	var reserveWarning sync.Once
 	checkCapacity := func() {
 		m.peerConnectionCount.Store(int64(s.transport.GetConnectionCount()))
 		usage := m.measureUsage()
 		m.lastUsage.Store(&usage)
+		if err := m.reserve.SetSize(m.limits.GetMargin(usage).GetPreallocatedBytes()); err != nil {
+			reserveWarning.Do(func() { s.logger.Warn("cannot reserve disk space against other programs", "error", err) })
+		}
 		rating := m.limits.RateUsage(usage)
 		diskShareBytes := usage.AvailableDiskBytes / int64(len(s.getEngines()))
 		s.callShards(func(engine *replica.Engine) {

@@ -10,17 +10,13 @@ import (
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/capacity"
 	"github.com/leasekv/leasekv/internal/storage/wal"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 func TestCompactionEndsAPauseCausedByTheRaftLog(t *testing.T) {
 	directory := t.TempDir()
-	diskLog, err := wal.Open(directory, t.TempDir(), wal.Options{})
-	require.NoError(t, err)
-	defer diskLog.Close()
 	limits := capacity.Limits{MemoryBytes: 2 << 30, DiskBytes: 150 << 20, FileCount: 1024}
 	// The store has all of the disk except the reserve.
-	monitor := &capacityMonitor{limits: limits, stopped: make(chan struct{}), getStoreUsage: func() capacity.Usage {
+	monitor := &capacityMonitor{limits: limits, getStoreUsage: func() capacity.Usage {
 		files, err := os.ReadDir(directory)
 		require.NoError(t, err)
 		availableBytes := limits.GetDiskReserveBytes()
@@ -31,7 +27,9 @@ func TestCompactionEndsAPauseCausedByTheRaftLog(t *testing.T) {
 		}
 		return capacity.Usage{AvailableDiskBytes: availableBytes}
 	}}
-	close(monitor.stopped) // No Append waits.
+	diskLog, err := wal.Open(directory, t.TempDir(), wal.Options{IsSpaceShort: monitor.ledger.IsWithinMargin})
+	require.NoError(t, err)
+	defer diskLog.Close()
 	log, value := &limitedLog{Log: diskLog, monitor: monitor}, make([]byte, 1<<20)
 	last := storage.Position{Term: 1}
 	for !monitor.isPaused() {
@@ -42,5 +40,6 @@ func TestCompactionEndsAPauseCausedByTheRaftLog(t *testing.T) {
 	for index := range last.Index {
 		require.NoError(t, log.Append([]storage.LogUpdate{{Base: &storage.LogBase{Position: storage.Position{Term: 1, Index: index + 1}}}}))
 	}
-	assert.False(knownissue.ExpectFailure(t, "raft-log-fills-small-disk"), monitor.isPaused(), "the log has no entries, but keeps its segments")
+	assert.False(t, monitor.isPaused(), "the log has no entries, but keeps its segments")
+	assert.Greater(t, monitor.measureUsage().AvailableDiskBytes, limits.GetDiskReserveBytes()-3<<20)
 }

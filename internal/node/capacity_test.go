@@ -17,10 +17,9 @@ import (
 	"github.com/leasekv/leasekv/internal/storage/logstore"
 	"github.com/leasekv/leasekv/internal/storage/memory"
 	"github.com/leasekv/leasekv/internal/storage/storagetest"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
-func TestWritesWaitWhileDiskIsFull(t *testing.T) {
+func TestStoreWaitsWhileDiskIsFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var availableBytes atomic.Int64
 		monitor := &capacityMonitor{
@@ -28,7 +27,7 @@ func TestWritesWaitWhileDiskIsFull(t *testing.T) {
 			getStoreUsage:      func() capacity.Usage { return capacity.Usage{AvailableDiskBytes: availableBytes.Load()} },
 			reserveCommitSpace: func([]storage.Update) {},
 		}
-		store, log := limitedStore{memory.NewStore(), monitor}, &limitedLog{Log: memory.NewLog(), monitor: monitor}
+		store := limitedStore{memory.NewStore(), monitor}
 		requireWait := func(write func() error, endWait func()) {
 			availableBytes.Store(0)
 			startedAt := time.Now()
@@ -38,9 +37,8 @@ func TestWritesWaitWhileDiskIsFull(t *testing.T) {
 		}
 		freeSpace := func() { availableBytes.Store(64 << 20) } // The disk is still exhausted.
 		requireWait(func() error { return store.Apply(nil) }, freeSpace)
-		requireWait(func() error { return log.Append(nil) }, freeSpace)
-		largeBatch := []storage.LogUpdate{{Entries: []storage.LogEntry{{Position: storage.Position{Index: 1}, Data: make([]byte, 40<<20)}}}}
-		requireWait(func() error { freeSpace(); return log.Append(largeBatch) }, func() { availableBytes.Store(80 << 20) })
+		monitor.ledger.AddUnloggedBytes(60 << 20) // The store leaves the log the space of its accepted entries.
+		requireWait(func() error { freeSpace(); return store.Apply(nil) }, monitor.ledger.ClearBacklog)
 		requireWait(func() error { return store.Apply(nil) }, func() { close(monitor.stopped) })
 	})
 }
@@ -84,7 +82,7 @@ func TestWriteWaitsAfterAnotherProcessFillsDisk(t *testing.T) {
 }
 
 // The other voters need the answers of a paused one after a reboot, and each follows a small append.
-func TestPausedLogTakesLimitedSmallAppends(t *testing.T) {
+func TestPausedLogTakesEverySmallAppend(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var availableBytes atomic.Int64
 		monitor := &capacityMonitor{
@@ -92,18 +90,13 @@ func TestPausedLogTakesLimitedSmallAppends(t *testing.T) {
 			getStoreUsage: func() capacity.Usage { return capacity.Usage{AvailableDiskBytes: availableBytes.Load()} },
 		}
 		log := &limitedLog{Log: memory.NewLog(), monitor: monitor}
-		for range 2 { // Each pause has its own limit.
-			time.Sleep(time.Second)
-			availableBytes.Store(5 << 20)
-			require.True(t, monitor.isPaused())
-			time.AfterFunc(time.Minute, func() { availableBytes.Store(64 << 20) })
-			appendCount := 0
-			for startedAt := time.Now(); time.Since(startedAt) == 0; appendCount++ {
-				require.Less(t, appendCount, 4<<10+1)
-				require.NoError(t, log.Append([]storage.LogUpdate{{Metadata: make([]byte, 1<<10)}}))
-			}
-			require.Greater(t, appendCount, 3<<10)
+		availableBytes.Store(5 << 20)
+		require.True(t, monitor.isPaused())
+		startedAt := time.Now()
+		for range 10 << 10 {
+			require.NoError(t, log.Append([]storage.LogUpdate{{Metadata: make([]byte, 1<<10)}}))
 		}
+		require.Zero(t, time.Since(startedAt))
 	})
 }
 
@@ -119,7 +112,7 @@ func TestPausedLogTakesTheEntriesQueuedBeforeItsPause(t *testing.T) {
 		require.NoError(t, log.Append([]storage.LogUpdate{{Entries: []storage.LogEntry{{Position: storage.Position{Index: 1}, Data: make([]byte, 5<<20)}}}}))
 		delay = time.Since(startedAt)
 	})
-	assert.Zero(knownissue.ExpectFailure(t, "paused-voter-blocks-recovery"), delay, "the answers to recovery queries wait behind this append")
+	assert.Zero(t, delay, "the answers to recovery queries wait behind this append")
 }
 
 func TestStagedSnapshotWaitsForSpaceOfItsCommit(t *testing.T) {

@@ -21,7 +21,7 @@ func (s *server) loadCursorTags() (tags resp.CursorTags) {
 func (s *server) saveCursorTags(tags resp.CursorTags) {
 	s.work.QueueSync(func() error {
 		content, _ := json.Marshal(tags) // A map of integers is encodable.
-		if err := disk.ReplaceFile(disk.OS{}, s.directory.GetPath(cursorTagsFileName), content, disk.PrivateFileMode); err != nil {
+		if err := disk.ReplaceFile(s.capacity.reserve.WrapFileSystem(disk.OS{}), s.directory.GetPath(cursorTagsFileName), content, disk.PrivateFileMode); err != nil {
 			s.logger.Warn("cannot save the tags of SCAN cursors", "error", err)
 		}
 		return nil

@@ -122,7 +122,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 	}()
 	for _, open := range []func() (func() error, error){
-		s.openCredentials, s.openDirectory, s.loadSettings, s.watchCredentials, s.readLimits, s.openLog, func() (func() error, error) { return s.openStore(ctx) },
+		s.openCredentials, s.openDirectory, s.openReserve, s.loadSettings, s.watchCredentials, s.readLimits, s.openLog, func() (func() error, error) { return s.openStore(ctx) },
 		s.openChangeHistory, s.openClock, s.resolveAddresses, s.openTransport, s.openShards,
 		s.startChangeStream, s.startCapacityChecks,
 		s.startMembership, s.startRecoveryRoutes, s.startDashboard, s.createClientServer, s.startHealthChecks, s.serveAdmin, s.serveClients,
@@ -258,6 +258,7 @@ func (s *server) getFileSystem() disk.FileSystem {
 // openLog leaves the log's activation to the caller.
 func (s *server) openLog() (_ func() error, err error) {
 	options := wal.Options{FileSystem: s.capacity.wrapFileSystem(s.getFileSystem()), Ownership: s.directory.GetOwnership(), IsRestored: s.options.IsRestored}
+	options.IsSpaceShort = s.capacity.ledger.IsWithinMargin
 	s.log, err = wal.Load(s.directory.GetPath(datadir.LogName), s.options.RuntimeDirectory, options)
 	if err != nil {
 		return nil, err

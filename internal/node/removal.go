@@ -24,7 +24,7 @@ func (s *server) stopAfterRemoval(removal transport.Removal) {
 	go func() { _ = s.transport.Close() }() // It waits for this call.
 	content, err := json.Marshal(removal)
 	if err == nil {
-		err = disk.ReplaceFile(disk.OS{}, s.directory.GetPath(removalFileName), content, disk.PrivateFileMode)
+		err = disk.ReplaceFile(s.capacity.reserve.WrapFileSystem(disk.OS{}), s.directory.GetPath(removalFileName), content, disk.PrivateFileMode)
 	}
 	if err != nil {
 		s.Fail(fmt.Errorf("record its removal from the cluster: %w", err))

@@ -64,6 +64,7 @@ func (s *server) startShards() (err error) {
 	leaderRangeCount := max(1, cluster.RangeCount/len(cluster.GetVoters(0))/len(cluster.GetSiteNodes(s.self.Site)))
 	s.writeChangeMarker()
 	s.work.Log = &storage.GroupLog{Log: &limitedLog{Log: s.log, monitor: &s.capacity}}
+	s.capacity.ledger.ClearBacklog()
 	shards := new(shardSet)
 	shards.engines, err = replica.NewEngineSet(replica.Options{
 		NodeID: s.self.ID, Cluster: cluster, LeasePeriod: settings.LeasePeriod, Visibility: replica.NewVisibilityPolicy(settings.Visibility), Settings: s.settings.getSettings(),
@@ -71,7 +72,7 @@ func (s *server) startShards() (err error) {
 		MemoryBytes: s.capacity.limits.GetScalableMemoryBytes(), CheckpointInterval: checkpointInterval, DigestInterval: digestPeriod / time.Duration(leaderRangeCount),
 		SiteAsymmetries: settings.Clock.SiteAsymmetries, HasDelayedReads: s.readDelay.hasDelayedReads,
 		Clock: s.clock, Random: rand.New(rand.NewChaCha8(seed)), Logger: s.logger,
-		Store: limitedStore{s.store, &s.capacity}, Log: s.work.Log,
+		Store: limitedStore{s.store, &s.capacity}, Log: s.work.Log, DiskLedger: &s.capacity.ledger,
 		Changes: s.changes.log, IsLogRolledBack: s.log.GetVerdict() > wal.CounterMissing, IsLogCopied: s.log.IsCopy(),
 	}, s.directory.GetShardCount(), func(options *replica.Options) {
 		d := runner.NewDriver(options)

@@ -71,7 +71,7 @@ func (s *server) discardCorruptStore(path string, cause error, hasSingleCopy boo
 }
 
 func (s *server) freeSpaceForStore(retainedPath string, retainedBytes int64) error {
-	space, err := s.getFileSystem().GetSpace(retainedPath)
+	space, err := s.capacity.reserve.WrapFileSystem(s.getFileSystem()).GetSpace(retainedPath)
 	// The new store may reach 1.5 times its data before it collects garbage.
 	if requiredBytes := retainedBytes*3/2 + s.capacity.limits.GetDiskReserveBytes(); err == nil && space.AvailableBytes < requiredBytes {
 		s.logger.Warn("deleting the corrupt store, because the data does not fit beside it",

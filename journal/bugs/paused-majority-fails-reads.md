@@ -1,4 +1,6 @@
-# Reads fail while the storage of most voters is paused (partly open)
+# Reads fail while the storage of most voters is paused
+
+[Space reports and reserved space](../full-disks.md) have since fixed what this page leaves open, and its expected failure is an ordinary test.
 
 **Found by.** An independent tester (a model) of operations.
 

@@ -1,4 +1,6 @@
-# One paused voter kept every range down after a reboot (partly open)
+# One paused voter kept every range down after a reboot
+
+[Space reports and reserved space](../full-disks.md) have since fixed what this page leaves open, and its expected failure is an ordinary test.
 
 **Found by.** An independent tester (a model) of storage.
 

@@ -1,4 +1,6 @@
-# Overwrites fill a small disk with the Raft log (open)
+# Overwrites fill a small disk with the Raft log
+
+[Space reports and reserved space](../full-disks.md) have since fixed what this page leaves open, and its expected failure is an ordinary test.
 
 **Found by.** An independent tester (a model) of full disks.
 

@@ -115,14 +115,28 @@ func (d *Decoder) ReadProposal() Proposal {
 }
 
 // Refusal says that the leader will not append the proposal with this ID.
-type Refusal rangelog.RequestID
+type Refusal struct {
+	rangelog.RequestID
+	// Shortage is zero unless it is the cause. Release b1d367f neither sends nor reads it.
+	Shortage Shortage
+}
 
 // AppendTo implements Record.
 func (m Refusal) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
-	return appendRecord(buffer, RefusalKind, rangeID, uint64(m.Origin), m.Sequence)
+	return appendRecord(buffer, RefusalKind, rangeID, uint64(m.Origin), m.Sequence,
+		uint64(m.Shortage.Node), uint64(m.Shortage.Resource), wire.EncodeBool(m.Shortage.IsTransient))
 }
 
-// ReadRequestID decodes a Refusal or a ForwardAdmission.
+// ReadRefusal decodes the current record.
+func (d *Decoder) ReadRefusal() Refusal {
+	m := Refusal{RequestID: d.ReadRequestID()}
+	if d.body.HasMore() {
+		m.Shortage = Shortage{Node: topology.NodeID(d.body.ReadUvarint()), Resource: uint8(d.body.ReadUvarint()), IsTransient: d.body.ReadUvarint() != 0}
+	}
+	return m
+}
+
+// ReadRequestID decodes a ForwardAdmission.
 func (d *Decoder) ReadRequestID() rangelog.RequestID {
 	return rangelog.RequestID{Origin: rangelog.ProcessID(d.ReadNumber()), Sequence: d.ReadNumber()}
 }

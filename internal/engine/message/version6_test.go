@@ -80,7 +80,7 @@ func encodeVersion6Records(t *testing.T) map[string][]byte {
 		"Proposal": (&Proposal{
 			RequestID: id, OriginNode: 2, Previous: 3, AfterIndex: 4, IsResent: true, RelayCount: 5, Age: time.Second, Payload: payload,
 		}).AppendTo(nil, rangeID),
-		"Refusal":      Refusal(id).AppendTo(nil, rangeID),
+		"Refusal":      Refusal{RequestID: id}.AppendTo(nil, rangeID),
 		"Forward":      Forward{RequestID: id, Hop: FromRemoteSite, Timeout: time.Second, OldestPredecessor: 3, Payload: payload}.AppendTo(nil, rangeID),
 		"ForwardReply": ForwardReply{RequestID: id, Outcome: Uncertain, Reply: payload}.AppendTo(nil, rangeID),
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/leasekv/leasekv/internal/engine/policy"
 	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/capacity"
 )
 
 // Queue selects where a Host runs work that may block.
@@ -113,8 +114,10 @@ type Options struct {
 	Store   storage.Store
 	Log     storage.Log
 	Changes *changelog.Log
-	Host    Host
-	Logger  *slog.Logger
+	// DiskLedger accounts for the space of Store and Log. If it is nil, that is ample.
+	DiskLedger *capacity.Ledger
+	Host       Host
+	Logger     *slog.Logger
 }
 
 // Engine is the protocol state of one shard of a node. Calls must not overlap, except where a method says otherwise.
@@ -213,6 +216,7 @@ func newEngine(options Options, stored storedRanges) (*Engine, error) {
 		return nil, fmt.Errorf("node ID %d is not in configuration version %d", options.NodeID, options.Cluster.Version)
 	}
 	options.MaxBatchBytes = cmp.Or(options.MaxBatchBytes, maxBatchBytes)
+	options.DiskLedger = cmp.Or(options.DiskLedger, new(capacity.Ledger))
 	e := &Engine{
 		options:    options,
 		processID:  rangelog.ProcessID(options.Random.Uint64() | 1),

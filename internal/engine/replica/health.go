@@ -65,6 +65,7 @@ func (e *Engine) updateHealth() {
 		e.healthMonitor.lastOutageAt = e.clock.now
 	}
 	e.updateSlowVoter()
+	e.setReservedLogBytes(0) // Raft has ignored the entries that are still not queued.
 	if reason := e.findImpairment(); reason != "" {
 		e.healthMonitor.lastImpairedAt = e.clock.now
 		if e.healthMonitor.level < impaired && e.leadership.rangeCount > 0 {

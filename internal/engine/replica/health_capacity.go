@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
@@ -18,10 +19,13 @@ const maxValueGrowthBytes = 256
 
 // capacityState tracks the exhausted resource for which the leader refuses writes that increase the stored size.
 type capacityState struct {
-	exhaustedResource capacity.Resource
-	maxLogGrowthBytes int64         // Zero if there is no limit.
-	lastExhaustionAt  clock.Instant // When a holder last reported one.
-	isStoragePaused   bool
+	exhaustedResource    capacity.Resource
+	maxLogGrowthBytes    int64         // Zero if there is no limit.
+	lastExhaustionAt     clock.Instant // When a holder last reported one.
+	isStoragePaused      bool
+	spaceReportsExpireAt clock.Instant
+	// The ledger's unlogged bytes include the log writer's logBacklogBytes, and the reservedLogBytes of entries that are not queued yet.
+	logBacklogBytes, reservedLogBytes int64
 	// queuedChunkCount snapshot chunks wait for the store, which last took one or had none at lastChunkProgressAt.
 	queuedChunkCount    int
 	lastChunkProgressAt clock.Instant
@@ -31,6 +35,7 @@ type capacityState struct {
 type holderCapacity struct {
 	exhaustedResource capacity.Resource
 	isNearPause       bool
+	space             spaceReport
 }
 
 // SetCapacity tells the engine which resource is exhausted, if any, and how much of the disk is available.
@@ -44,9 +49,22 @@ func (e *Engine) SetCapacity(exhausted capacity.Resource, availableDiskBytes int
 	}
 }
 
-// SetStoragePaused tells the engine whether the store waits for capacity. Meanwhile its voters take no appends, whose
-// backlog would need more capacity than the end of the shortage provides.
-func (e *Engine) SetStoragePaused(isPaused bool) { e.capacity.isStoragePaused = isPaused }
+// SetStoragePaused tells the engine whether the store waits for capacity. Meanwhile its voters take only the appends that
+// cannot commit without them, because a backlog would need more capacity than the end of the shortage provides.
+func (e *Engine) SetStoragePaused(isPaused bool) {
+	if isPaused != e.capacity.isStoragePaused {
+		e.capacity.isStoragePaused = isPaused
+		e.handlePeerChange(e.self) // Its health may be impaired already.
+	}
+}
+
+// getCheckpointInterval is short while refused writes may wait for the space of the Raft logs.
+func (e *Engine) getCheckpointInterval() time.Duration {
+	if e.options.DiskLedger.IsWithinMargin() {
+		return min(e.options.CheckpointInterval, e.timing.Period/2)
+	}
+	return e.options.CheckpointInterval
+}
 
 // getCheckpointBytes returns the stored bytes after which the Raft logs are compacted.
 func (e *Engine) getCheckpointBytes() int64 {
@@ -74,23 +92,6 @@ func (r *replica) areVotersNearPause() bool {
 		}
 	}
 	return 3*voterCount > len(r.getVoters())
-}
-
-// isInPausedMinority reports whether this voter takes no appends, while a majority of the voters is not paused. It then counts as
-// a failed voter, and is not ready. In a cluster that is full everywhere, the nodes stay ready for reads.
-func (r *replica) isInPausedMinority() bool {
-	e, voters := r.engine, r.getVoters()
-	if !e.capacity.isStoragePaused || !slices.Contains(voters, e.self.id) {
-		return false
-	}
-	unpausedCount := 0
-	for _, id := range voters {
-		holder := r.findSubscriber(id)
-		if isPaused := holder != nil && holder.stream.capacity.isNearPause && holder.stream.peer.health.isFaulty(); id != e.self.id && !isPaused {
-			unpausedCount++
-		}
-	}
-	return unpausedCount >= rangelog.GetMajority(len(voters))
 }
 
 // findExhaustedHolder returns one of the exhausted holders if they are over a third of the range's voters, or of its
@@ -129,7 +130,7 @@ func (v *voter) needsRecords(request *command.Request) bool {
 // entry of the log, so every copy of a resent request gets it.
 func (v *voter) limitGrowth(request *command.Request, records []storage.Record, outcome *command.Outcome, when *rangelog.Schedule) {
 	e, s := v.replica.engine, v.replica.findExhaustedHolder()
-	if s == nil || len(request.Keys) == 1 && string(request.Keys[0]) == command.MembershipKey {
+	if s == nil || isMembershipWrite(request) {
 		return
 	}
 	maxGrowthBytes := maxValueGrowthBytes
@@ -140,11 +141,7 @@ func (v *voter) limitGrowth(request *command.Request, records []storage.Record, 
 	if keyCount <= 0 && (valueBytes <= maxGrowthBytes || s.capacity.exhaustedResource == capacity.IndexMemory) {
 		return
 	}
-	name := fmt.Sprint(s.peer.id)
-	if node := e.cluster.GetNode(s.peer.id); node != nil {
-		name = node.Name
-	}
 	e.counters.GrowthRefusalCount++
-	reason := fmt.Sprintf("the command would add data, but node %s is out of %v; deletes and overwrites are accepted", name, s.capacity.exhaustedResource)
+	reason := fmt.Sprintf("the command would add data, but node %s is out of %v; deletes and overwrites are accepted", e.getNodeName(s.peer.id), s.capacity.exhaustedResource)
 	*outcome, *when = command.Outcome{Reply: command.EncodeOutOfCapacity(reason)}, rangelog.Schedule{}
 }

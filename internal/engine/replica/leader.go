@@ -249,7 +249,7 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 	}
 	configured := e.cluster.GetVoters(r.id)
 	getHealth := func(id topology.NodeID, reported health) health {
-		if !slices.Contains(configured, id) {
+		if !slices.Contains(configured, id) || r.isInPausedMinority() && r.isVoterPaused(id) {
 			return max(reported, leaving)
 		}
 		return reported
@@ -296,5 +296,5 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 		v.leader.pausedUntil, e.leadership.lastTransferAt = e.clock.now.Add(best.roundTrip.GetEstimate()+min(e.timing.GetSilenceTimeout(), maxTransferSlack)), e.clock.now
 		v.sendDirectMessage(best, &consensus.Message{Type: consensus.TimeoutNow})
 	}
-	return isPending || ownHealth > e.healthMonitor.level
+	return isPending || ownHealth > e.healthMonitor.level || e.capacity.isStoragePaused
 }

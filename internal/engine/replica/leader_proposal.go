@@ -37,12 +37,14 @@ type proposal struct {
 	offset     policy.DeliveryOffset        // In the commit window.
 	isUrgent   bool                         // Within the rate that this leader reserves.
 	request    *command.Request
+	space      proposalSpace
 	// records are the request's keys as of loadedIndex, and nil until they are loaded.
-	records     []storage.Record
-	loadedIndex uint64
-	loadedSeals rangelog.Seals
-	recordBytes int64
-	isLoading   bool
+	records       []storage.Record
+	loadedIndex   uint64
+	loadedSeals   rangelog.Seals
+	recordBytes   int64
+	isLoading     bool
+	hasProbedDisk bool
 	// evaluationWork is the Outcome.Work of the last evaluation.
 	evaluationWork int
 	// entryExpansionBytes is by how many bytes the entry exceeded the request at its last evaluation.
@@ -89,7 +91,7 @@ func (r *replica) receiveProposal(p *proposal) {
 func (v *voter) orderProposal(p *proposal) {
 	r := v.replica
 	decision := v.leader.requests.OrderRequest(p.RequestID, p.Previous, p.AfterIndex, func() bool {
-		return !r.engine.hasDeadlinePassed(p.acceptDeadline) && v.reserveCapacity(p)
+		return !r.engine.hasDeadlinePassed(p.acceptDeadline) && v.reserveCapacity(p) && v.reserveRequestSpace(p)
 	})
 	if decision == rangelog.AcceptedRequest {
 		v.loadRecords(p)
@@ -113,7 +115,7 @@ func (e *Engine) releaseProposal(p *proposal) {
 
 func (r *replica) sendRefusal(p *proposal) {
 	outbox := r.engine.getOutbox(r.engine.getPeer(p.OriginNode), transport.RequestChannel)
-	*outbox = message.Refusal(p.RequestID).AppendTo(*outbox, r.id)
+	*outbox = message.Refusal{RequestID: p.RequestID, Shortage: p.space.shortage}.AppendTo(*outbox, r.id)
 }
 
 func (v *voter) dropProposals(isDropped func(*proposal) bool) {
@@ -150,6 +152,14 @@ func (v *voter) loadRecords(p *proposal) (isLoaded bool) {
 		})
 	}
 	return false
+}
+
+// probeDiskIfLoadIsSlow makes one log write for a slow load. Only writes reveal a stalled disk: a load may also wait for other reads, or for a repair.
+func (v *voter) probeDiskIfLoadIsSlow(p *proposal) {
+	if e := v.replica.engine; p.isLoading && !p.hasProbedDisk && e.clock.now.Sub(p.receivedAt) > e.timing.GetSilenceTimeout() {
+		p.hasProbedDisk = true
+		v.replica.saveVoterMetadata(nil)
+	}
 }
 
 // blockedProposals describes the accepted proposals that cannot be appended yet. A later one waits for those of its origin,
@@ -286,6 +296,7 @@ func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time
 	outcome, when := evaluateScheduled(request, records, now, when, position.Index)
 	p.evaluationWork = outcome.Work
 	v.limitGrowth(request, records, &outcome, &when)
+	v.limitSpace(p, &outcome, &when)
 	if len(outcome.Writes) > 0 {
 		v.recordArrival(p)
 	}

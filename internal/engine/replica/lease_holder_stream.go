@@ -98,7 +98,7 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 		payload = message.Pauses{Level: uint8(e.slowNode.pauses.Level), Total: e.slowNode.pauses.Total}.AppendTo(payload)
 		slowness := e.exclusion.meter.GetSlowness()
 		payload = message.Slowness{Cause: uint8(slowness.Cause), Level: uint8(slowness.Level)}.AppendTo(payload)
-		payload = message.Exhaustion(e.capacity.exhaustedResource).AppendTo(payload)
+		payload = e.appendCapacityReport(payload)
 	}
 	payload = append(payload, records...)
 	s.needsRenewal = false

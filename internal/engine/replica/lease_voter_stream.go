@@ -210,6 +210,8 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 			s.slowness = policy.Slowness{Cause: policy.SlowCause(slowness.Cause), Level: policy.SlowLevel(slowness.Level)}
 		case message.ExhaustionKind:
 			e.receiveExhaustion(s, d.ReadExhaustion())
+		case message.SpaceKind:
+			e.receiveSpace(s, d.ReadSpace())
 		case message.LoadReportKind:
 			e.receiveLoadReport(s, d.ReadLoadReport())
 		case message.SubscribeKind, message.UnsubscribeKind, message.AcknowledgeKind, message.FollowKind, message.UnfollowKind:

@@ -13,6 +13,7 @@ func (e *Engine) queueLogUpdate(update *storage.LogUpdate, done func()) {
 			update.Metadata = e.getReplica(update.Range).voterMetadata.encodeVoterMetadata()
 		}
 		e.logWriter.QueueUpdate(update)
+		e.recordLogBacklog()
 	}
 	if done != nil {
 		e.logWriter.QueueCompletion(done)
@@ -40,6 +41,7 @@ func (e *Engine) startLogWrite() {
 		return nil
 	}, func() {
 		e.logWriter.FinishBatch(e.clock.now)
+		e.recordLogBacklog()
 		e.requestFlush()
 		for _, done := range batch.Completions {
 			done()

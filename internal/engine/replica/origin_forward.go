@@ -134,8 +134,8 @@ func (e *Engine) receiveRequestRecords(from *peer, d *message.Decoder) {
 				})
 			}
 		case message.RefusalKind:
-			if id := d.ReadRequestID(); id.Origin == e.processID {
-				e.getReplica(d.Range).receiveRefusal(id.Sequence)
+			if refusal := d.ReadRefusal(); d.IsValid() && refusal.Origin == e.processID {
+				e.getReplica(d.Range).receiveRefusal(refusal.Sequence, refusal.Shortage)
 			}
 		case message.ForwardKind:
 			forward := d.ReadForward()

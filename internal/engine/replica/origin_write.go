@@ -134,11 +134,15 @@ func (r *replica) completeWrite(committed *rangelog.Entry) {
 }
 
 // receiveRefusal ends a write whose only copy the leader refused.
-func (r *replica) receiveRefusal(sequence uint64) {
+func (r *replica) receiveRefusal(sequence uint64, shortage message.Shortage) {
 	index := slices.IndexFunc(r.writes, func(op *operation) bool { return op.sequence == sequence })
 	if index >= 0 && !r.writes[index].isResent {
 		r.engine.origin.proposalWindow.DiscardWrites(r.writes[index].offset)
-		r.writes[index].finish(replyLeaderOverloaded, message.Refused)
+		reply := replyLeaderOverloaded
+		if shortage.Node != 0 {
+			reply = r.engine.encodeShortage(shortage)
+		}
+		r.writes[index].finish(reply, message.Refused)
 		r.writes = slices.Delete(r.writes, index, index+1)
 	}
 }

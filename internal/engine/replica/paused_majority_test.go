@@ -1,22 +1,21 @@
 package replica
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasekv/leasekv/internal/core/consensus"
 	"github.com/leasekv/leasekv/internal/network/transport"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 func TestReadsOfOtherKeysContinueWhileVotersArePaused(t *testing.T) {
 	c := newTestCluster(t)
 	runCommand := func(n *testNode, name, key string) string {
-		reply := n.submitCommand([]byte(name), []byte(key))
-		c.runUntil("a reply to "+name, func() bool { return *reply != "" })
-		return *reply
+		return c.runCommandLine(n, name+" "+key)
 	}
 	assertReads := func() {
 		for _, n := range c.nodes {
@@ -31,17 +30,47 @@ func TestReadsOfOtherKeysContinueWhileVotersArePaused(t *testing.T) {
 	holder := c.nodes[testVoterCount]
 	holder.submitSet([]byte("active"))
 	c.runFor(time.Second)
+	require.Regexp(t, `^:\d`, runCommand(holder, "INCR", "counter"))
+	leader := c.findNode(consensus.Leader)
+	c.setLinks(linkDelayed, transport.RaftChannel, listNodes(leader), c.nodes)
+	last, inFlightReply := leader.getVoter().log.GetLast(), holder.submitCommand([]byte("DEL"), []byte("counter"))
+	c.runUntil("the proposal", func() bool { return last.IsBefore(leader.getVoter().log.GetLast()) })
+	for _, n := range c.nodes {
+		n.engine.SetStoragePaused(n != leader)
+	}
+	c.runFor(300 * time.Millisecond)
 	setStoragePaused(true)
-	require.Contains(t, runCommand(holder, "DEL", "counter"), "-UNCERTAIN")
+	clear(c.links)
+	c.runFor(3 * time.Second)
+	require.Equal(t, ":1\r\n", *inFlightReply)
+	require.Contains(t, runCommand(holder, "DEL", "card"), "-OOM voter ")
 	assertReads()
 
 	c.runFor(30 * time.Second) // Exceeds maxIntentAge.
 	assertReads()
-	assert.Equal(knownissue.ExpectFailure(t, "paused-majority-fails-reads"), "$-1\r\n", runCommand(holder, "GET", "counter"))
+	assert.Equal(t, "$-1\r\n", runCommand(holder, "GET", "counter"))
 
 	setStoragePaused(false)
+	c.runFor(time.Second) // The voters report it.
 	c.requireConvergence()
 	assertReads()
+}
+
+func TestWriteBeforeTheReportOfAPauseBlocksNoRead(t *testing.T) {
+	for stepCount := range 6 {
+		c := newTestCluster(t)
+		holder := c.nodes[testVoterCount]
+		reply := holder.submitSet([]byte("frozen"))
+		c.runFor(time.Duration(stepCount) * stepDuration)
+		for _, n := range c.nodes {
+			n.engine.SetStoragePaused(true)
+		}
+		c.runUntil("a reply", func() bool { return *reply != "" })
+		code := strings.Fields(*reply)[0]
+		patterns := map[string]string{"+OK": `frozen`, "-OOM": `^\$-1`, "-TRYAGAIN": `^\$-1`, "-UNCERTAIN": `^\$`}
+		require.Contains(t, patterns, code)
+		require.Regexp(t, patterns[code], c.runCommandLine(holder, "GET card"), "stepCount %d, reply %q", stepCount, *reply)
+	}
 }
 
 func TestStalledFeedDiscardsOldIntents(t *testing.T) {

@@ -63,7 +63,7 @@ func (v *voter) receiveRaftMessage(m *consensus.Message) {
 		return
 	case consensus.Append:
 		// The leader repeats a dropped append, as after a loss in the network.
-		if r.canTakeAppends() && !e.isLogBacklogFull() && !v.deferAppend(m) && !v.conflictsWithCommitted(m) {
+		if r.canTakeAppends() && !e.isLogBacklogFull() && r.reserveAppendSpace(m.Entries) && !v.deferAppend(m) && !v.conflictsWithCommitted(m) {
 			v.receiveAppend(m)
 		}
 		return
@@ -100,7 +100,7 @@ func (v *voter) receiveRaftMessage(m *consensus.Message) {
 func (r *replica) canTakeAppends() bool {
 	e := r.engine
 	hasStartedWithoutCopy := !r.hasHadCopy && e.stateWriter.uncopiedLogBytes < e.options.MemoryBytes/8
-	return !e.capacity.isStoragePaused && (r.canExtendLog() && r.hasDurableIndex(r.replacementIndex) || hasStartedWithoutCopy)
+	return r.canExtendLog() && r.hasDurableIndex(r.replacementIndex) || hasStartedWithoutCopy
 }
 
 // countUncopiedEntries charges the new entries of an append until the range has a copy.

@@ -277,6 +277,7 @@ func (v *voter) runTick() (isActive bool) {
 	}
 	v.dropProposals(func(p *proposal) bool { return e.clock.now.Sub(p.receivedAt) > writeTimeout })
 	if len(v.proposals) > 0 {
+		v.probeDiskIfLoadIsSlow(v.proposals[0])
 		v.requestStep()
 		isActive = true
 	}

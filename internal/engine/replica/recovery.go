@@ -10,7 +10,6 @@ import (
 	"github.com/leasekv/leasekv/internal/core/recovery"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/storage"
-	"github.com/leasekv/leasekv/internal/storage/capacity"
 )
 
 // recoveryState is the progress of rule R6 at a voter that has not started Raft.
@@ -90,9 +89,7 @@ func (v *voter) advanceRecovery() {
 		v.evaluateRound()
 	default:
 		r.raiseReleasedIndex(v.log.Base.Index)
-		// On a full disk the entries would block the log, and so the answers that other voters need.
-		isDiskFull := e.capacity.isStoragePaused && e.capacity.exhaustedResource&^capacity.NearPauseFlag == capacity.Disk
-		if r.hasDurablePosition(v.log.Base) && !isDiskFull {
+		if r.hasDurablePosition(v.log.Base) && e.reserveLogSpace(getLogBytes(v.log.Entries)) {
 			v.writeRecoveredLog()
 		}
 	}

@@ -80,6 +80,7 @@ func (e *Engine) runAfterUpdates(work func() error, done func()) {
 	e.stateWriter.batchNumber++
 	changes, batchNumber := e.stateWriter.changes, e.stateWriter.batchNumber
 	e.stateWriter.changes = make([]changelog.Record, 0, len(changes))
+	e.options.DiskLedger.AddUnstoredBytes(batchBytes)
 	e.run(StateQueue, func() error {
 		e.options.Changes.Append(changes, e.ReadWallTime) // First, so that a killed process leaves no gap.
 		if err := e.applyBatch(updates, batchNumber); err != nil {
@@ -91,6 +92,7 @@ func (e *Engine) runAfterUpdates(work func() error, done func()) {
 		return work()
 	}, func() {
 		e.stateWriter.unstoredBytes -= batchBytes
+		e.options.DiskLedger.AddUnstoredBytes(-batchBytes)
 		e.stateWriter.bytesSinceCheckpoint += batchBytes
 		for _, mark := range marks {
 			if r := mark.replica; r.generation == mark.generation {
@@ -137,7 +139,7 @@ func (r *replica) hasDurableIndex(index uint64) bool {
 // startCheckpointIfDue syncs the store, and compacts the logs up to the previous checkpoint, so that a replica that
 // is less than one interval behind needs no snapshot.
 func (e *Engine) startCheckpointIfDue() {
-	isRegular := e.clock.now.Sub(e.stateWriter.lastCheckpointAt) > e.options.CheckpointInterval || e.stateWriter.bytesSinceCheckpoint > e.getCheckpointBytes()
+	isRegular := e.clock.now.Sub(e.stateWriter.lastCheckpointAt) > e.getCheckpointInterval() || e.stateWriter.bytesSinceCheckpoint > e.getCheckpointBytes()
 	isUrgent := e.stateWriter.isSyncUrgent && e.clock.now.Sub(e.stateWriter.lastSyncAt) > urgentCheckpointInterval
 	if e.stateWriter.isSyncing || len(e.stateWriter.checkpointReplicas) == 0 || !isRegular && !isUrgent {
 		return

@@ -10,6 +10,11 @@ import (
 // EncodeOutOfCapacity returns the reply for a write that had no effect because it would add data.
 func EncodeOutOfCapacity(reason string) []byte { return AppendError(nil, Error("OOM "+reason)) }
 
+// IsDeletion reports whether the request writes no value, except the id-keys of ONCE.
+func (r *Request) IsDeletion() bool {
+	return !slices.ContainsFunc(r.operations, func(o operation) bool { return o.spec.Flags&(FlagWrite|flagDelete) == FlagWrite })
+}
+
 // GetGrowth returns the keys and the bytes of values that outcome adds to records. It omits the id-keys of ONCE, which
 // expire.
 func (r *Request) GetGrowth(records []storage.Record, outcome Outcome) (keyCount, valueBytes int) {

@@ -34,6 +34,8 @@ const (
 	flagHash
 	// flagAnyType marks a command that also runs for a key of the other type.
 	flagAnyType
+	// flagDelete marks a command whose only effect is to delete keys.
+	flagDelete
 
 	hashReadFlags        = FlagRead | FlagVersion9 | flagHash
 	hashUpdateFlags      = FlagWrite | FlagVersion9 | flagHash | flagRewrite
@@ -85,11 +87,11 @@ var specs = []*Spec{
 	{"setifunchanged", -5, FlagWrite | flagAnyType, 1, 1, 1, parseSetIfUnchanged, nil, evaluateSetIfUnchanged},
 	{"append", 3, FlagWrite | FlagVersion9 | flagRewrite, 1, 1, 1, nil, nil, evaluateAppend},
 	{"setrange", 4, FlagWrite | FlagVersion9 | flagRewrite, 1, 1, 1, parseSetRange, nil, evaluateSetRange},
-	{"del", -2, FlagWrite | FlagSplit | flagAnyType, 1, -1, 1, nil, nil, evaluateDelete},
-	{"unlink", -2, FlagWrite | FlagSplit | flagAnyType, 1, -1, 1, nil, nil, evaluateDelete},
-	{"getdel", 2, FlagWrite, 1, 1, 1, nil, nil, evaluateGetAndDelete},
-	{"delifeq", 3, FlagWrite, 1, 1, 1, parseDeleteIfEqual, nil, evaluateDelete},
-	{"delex", -2, FlagWrite | flagAnyType, 1, 1, 1, parseConditionalDelete, nil, evaluateDelete},
+	{"del", -2, FlagWrite | flagDelete | FlagSplit | flagAnyType, 1, -1, 1, nil, nil, evaluateDelete},
+	{"unlink", -2, FlagWrite | flagDelete | FlagSplit | flagAnyType, 1, -1, 1, nil, nil, evaluateDelete},
+	{"getdel", 2, FlagWrite | flagDelete, 1, 1, 1, nil, nil, evaluateGetAndDelete},
+	{"delifeq", 3, FlagWrite | flagDelete, 1, 1, 1, parseDeleteIfEqual, nil, evaluateDelete},
+	{"delex", -2, FlagWrite | flagDelete | flagAnyType, 1, 1, 1, parseConditionalDelete, nil, evaluateDelete},
 
 	{"incr", 2, FlagWrite, 1, 1, 1, newIncrementParser(1), nil, evaluateIncrement},
 	{"decr", 2, FlagWrite, 1, 1, 1, newIncrementParser(-1), nil, evaluateIncrement},

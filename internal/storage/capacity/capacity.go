@@ -58,6 +58,7 @@ const (
 	criticalFileRatio = 1.25
 	// maxInternalFileCount covers the segments of the largest store, and the peers.
 	maxInternalFileCount = 1 << 16
+	minDiskReserveBytes  = 128 << 20
 )
 
 // Limits is what a node may use.
@@ -76,7 +77,7 @@ func (l Limits) GetScalableMemoryBytes() int64 {
 
 // GetDiskReserveBytes returns the space that data must leave for the Raft log and for garbage collection.
 func (l Limits) GetDiskReserveBytes() int64 {
-	return min(max(l.MemoryBytes/4, 128<<20), 1<<30, l.DiskBytes/3)
+	return min(max(l.MemoryBytes/4, minDiskReserveBytes), 1<<30, l.DiskBytes/3)
 }
 
 // GetClientFileCount returns the number of file descriptors that client connections may take.
@@ -114,21 +115,21 @@ type Rating struct {
 
 // RateUsage compares usage with the limits.
 func (l Limits) RateUsage(usage Usage) Rating {
-	reserveBytes := l.GetDiskReserveBytes()
+	reserveBytes, margin := l.GetDiskReserveBytes(), l.GetMargin(usage)
 	rating := Rating{
 		DiskRatio:  float64(usage.ProjectedStoreBytes+reserveBytes) / float64(min(usage.StoreBytes, usage.ProjectedStoreBytes)+usage.AvailableDiskBytes+1),
 		IndexRatio: float64(usage.IndexBytes) / float64(l.GetIndexBytes()),
 		FileRatio:  criticalFileRatio * float64(usage.FileCount) / float64(l.GetInternalFileCount()),
 	}
 	unreservedBytes := usage.AvailableDiskBytes - usage.ReservedDiskBytes
-	rating.addResource(Disk, rating.DiskRatio, unreservedBytes < reserveBytes/8)
+	rating.addResource(Disk, rating.DiskRatio, unreservedBytes < margin.getStoreFloor())
 	if usage.ReservedDiskBytes > 0 {
-		rating.MissingSnapshotBytes = max(reserveBytes/8-unreservedBytes, 0)
+		rating.MissingSnapshotBytes = max(margin.getStoreFloor()-unreservedBytes, 0)
 	}
 	// After memory_limit was lowered, the node must still store the deletes that make the index fit.
 	rating.addResource(IndexMemory, rating.IndexRatio, rating.IndexRatio >= criticalIndexRatio && usage.IndexBytes > usage.InitialIndexBytes*21/20)
 	rating.addResource(FileDescriptors, rating.FileRatio, rating.FileRatio >= criticalFileRatio)
-	rating.isNearPause = unreservedBytes < reserveBytes/4 || rating.IndexRatio >= (1+criticalIndexRatio)/2 || rating.FileRatio >= (1+criticalFileRatio)/2
+	rating.isNearPause = unreservedBytes < margin.getWriteFloor() || rating.IndexRatio >= (1+criticalIndexRatio)/2 || rating.FileRatio >= (1+criticalFileRatio)/2
 	return rating
 }
 

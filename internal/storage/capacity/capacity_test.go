@@ -22,7 +22,9 @@ func TestLevels(t *testing.T) {
 		"no space for garbage":       {getDiskUsage(6200, 9300, 3800), Disk, Exhausted},
 		"the same after overwrites":  {getDiskUsage(9300, 9300, 700), Disk, Exhausted},
 		"other files in the reserve": {getDiskUsage(10, 15, 700), Disk, Exhausted},
-		"full disk":                  {getDiskUsage(10, 15, 90), Disk, Critical},
+		"full disk":                  {getDiskUsage(6000, 9000, 90), Disk, Critical},
+		"the same with little data":  {getDiskUsage(10, 15, 90), Disk, Exhausted},
+		"full disk with little data": {getDiskUsage(10, 15, 15), Disk, Critical},
 		"large index":                {Usage{IndexBytes: 800 * mebibyte, AvailableDiskBytes: limits.DiskBytes}, IndexMemory, Low},
 		"full index and low disk":    {Usage{IndexBytes: 1000 * mebibyte, AvailableDiskBytes: 800 * mebibyte}, IndexMemory, Exhausted},
 		"oversized index":            {Usage{IndexBytes: 1500 * mebibyte, AvailableDiskBytes: limits.DiskBytes}, IndexMemory, Critical},
@@ -49,7 +51,7 @@ func TestNearPauseFlagPrecedesPause(t *testing.T) {
 	limits := Limits{MemoryBytes: 1 << 30, DiskBytes: 1 << 40, FileCount: 1000}
 	for usage, expected := range map[Usage]Resource{
 		{AvailableDiskBytes: limits.GetDiskReserveBytes() / 2}:                             Disk,
-		{AvailableDiskBytes: limits.GetDiskReserveBytes() / 5}:                             Disk | NearPauseFlag,
+		{AvailableDiskBytes: int64(limits.GetMargin(Usage{})) / 5}:                         Disk | NearPauseFlag,
 		{AvailableDiskBytes: limits.DiskBytes, IndexBytes: limits.GetIndexBytes() * 6 / 5}: IndexMemory,
 		{AvailableDiskBytes: limits.DiskBytes, IndexBytes: limits.GetIndexBytes() * 4 / 3}: IndexMemory | NearPauseFlag,
 	} {

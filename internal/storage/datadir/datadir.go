@@ -27,6 +27,7 @@ const (
 	LogName               = "log"
 	StoreName             = "store"
 	ChangesName           = "changes"
+	ReserveName           = "reserve"
 	lockFileName          = "lock"
 	configurationFileName = "configuration"
 	settingsFileName      = "settings"
@@ -89,7 +90,11 @@ func (d *Directory) acquireLock() error {
 		ownerID, readErr := os.ReadFile(lockPath)
 		err = errors.Join(fmt.Errorf("in use by process %s (this is process %d)", ownerID, os.Getpid()), readErr)
 	} else if err == nil {
-		err = os.WriteFile(lockPath, []byte(strconv.Itoa(os.Getpid())), 0o600)
+		// It overwrites the file's block, because a full disk has no other.
+		processID := strconv.Itoa(os.Getpid())
+		if _, err = file.WriteString(processID); err == nil {
+			err = file.Truncate(int64(len(processID)))
+		}
 	}
 	if err != nil {
 		return errors.Join(err, file.Close())

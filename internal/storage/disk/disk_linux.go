@@ -1,6 +1,8 @@
 package disk
 
 import (
+	"errors"
+	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -59,5 +61,15 @@ func (f osFile) Advise(advice Advice, offset, length int64) {
 		}
 		codes := [...]int{DisableReadahead: unix.FADV_RANDOM, Prefetch: unix.FADV_WILLNEED, Evict: unix.FADV_DONTNEED}
 		return unix.Fadvise(descriptor, offset, length, codes[advice])
+	})
+}
+
+func allocateBlocks(file *os.File, offset, length int64) error {
+	return osFile{file}.callWithDescriptor("fallocate", func(descriptor int) error {
+		for {
+			if err := unix.Fallocate(descriptor, 0, offset, length); !errors.Is(err, unix.EINTR) {
+				return err
+			}
+		}
 	})
 }

@@ -2,36 +2,46 @@ package disk
 
 import (
 	"errors"
+	"io/fs"
 	"syscall"
 )
 
-// RetryingFileSystem repeats the creations and writes that fail with ENOSPC. It never repeats a sync, whose pages the
+// retryingFileSystem passes the operations that fail with ENOSPC to retryOperation. It never repeats a sync, whose pages the
 // kernel may have dropped.
-type RetryingFileSystem struct {
+type retryingFileSystem struct {
 	FileSystem
-	// WaitForSpace returns once path has free space for byteCount bytes, and reports whether it had to wait.
-	WaitForSpace func(path string, byteCount int64) (hasWaited bool)
+	retryOperation func(path string, byteCount int64, operation func() error) error
 }
 
 type retryingFile struct {
 	File
-	fileSystem RetryingFileSystem
+	fileSystem retryingFileSystem
 	path       string
 }
 
-// retryWhileFull fails at the second consecutive error that the available space does not explain.
-func (f RetryingFileSystem) retryWhileFull(path string, byteCount int64, operation func() error) error {
-	for hasWaited := true; ; hasWaited = f.WaitForSpace(path, byteCount) {
-		if err := operation(); !errors.Is(err, syscall.ENOSPC) || !hasWaited {
-			return err
+// NewWaitingFileSystem repeats the operations that fail with ENOSPC, up to the second consecutive error that the available space does not explain.
+// waitForSpace returns once path has free space for byteCount bytes, and reports whether it had to wait.
+func NewWaitingFileSystem(fileSystem FileSystem, waitForSpace func(path string, byteCount int64) (hasWaited bool)) FileSystem {
+	return retryingFileSystem{fileSystem, func(path string, byteCount int64, operation func() error) error {
+		for {
+			hasWaited := waitForSpace(path, byteCount)
+			if err := operation(); !errors.Is(err, syscall.ENOSPC) || !hasWaited && !waitForSpace(path, byteCount) {
+				return err
+			}
 		}
-	}
+	}}
 }
 
-// OpenFile implements FileSystem.
-func (f RetryingFileSystem) OpenFile(path string, flags int) (File, error) {
+func (f retryingFileSystem) runOperation(path string, byteCount int64, operation func() error) error {
+	if err := operation(); !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	return f.retryOperation(path, byteCount, operation)
+}
+
+func (f retryingFileSystem) OpenFile(path string, flags int) (File, error) {
 	opened := retryingFile{fileSystem: f, path: path}
-	err := f.retryWhileFull(path, 0, func() (err error) {
+	err := f.runOperation(path, 0, func() (err error) {
 		opened.File, err = f.FileSystem.OpenFile(path, flags)
 		return err
 	})
@@ -41,8 +51,21 @@ func (f RetryingFileSystem) OpenFile(path string, flags int) (File, error) {
 	return opened, nil
 }
 
-func (f retryingFile) WriteAt(data []byte, offset int64) (byteCount int, err error) {
-	err = f.fileSystem.retryWhileFull(f.path, int64(len(data)), func() (err error) {
+func (f retryingFileSystem) MakeDirectory(path string, mode fs.FileMode) error {
+	return f.runOperation(path, 0, func() error { return f.FileSystem.MakeDirectory(path, mode) })
+}
+
+func (f retryingFileSystem) Rename(oldPath, newPath string) error {
+	return f.runOperation(newPath, 0, func() error { return f.FileSystem.Rename(oldPath, newPath) })
+}
+
+// WriteAt allocates no closure unless the write fails.
+func (f retryingFile) WriteAt(data []byte, offset int64) (int, error) {
+	if byteCount, err := f.File.WriteAt(data, offset); !errors.Is(err, syscall.ENOSPC) {
+		return byteCount, err
+	}
+	var byteCount int
+	err := f.fileSystem.retryOperation(f.path, int64(len(data)), func() (err error) {
 		byteCount, err = f.File.WriteAt(data, offset)
 		return err
 	})

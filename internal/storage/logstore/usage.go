@@ -36,7 +36,8 @@ func (s *Store) refreshAvailableBytes() int64 {
 
 // hasSpace reports whether background work may write requiredBytes. Otherwise it waits, since a failed write ends the store.
 func (s *Store) hasSpace(requiredBytes int64) bool {
-	spareBytes := s.refreshAvailableBytes() - s.options.DiskReserveBytes/16
+	const maxLogMetadataBytes = 8 << 20
+	spareBytes := s.refreshAvailableBytes() - min(s.options.DiskReserveBytes/16, maxLogMetadataBytes)
 	// A commit whose reservation does not fit has not begun, and garbage collection may free its space.
 	if reservedBytes := s.reservedBytes.Load(); reservedBytes < spareBytes {
 		spareBytes -= reservedBytes

@@ -13,22 +13,14 @@ func (l *Log) buildCheckpoint(number uint64) (state *checkpoint, obsoleteCount i
 	l.expireVerdict()
 	state = &checkpoint{storeID: l.storeID, verdict: l.verdict, ranges: make([]rangeSummary, 0, len(l.ranges))}
 	firstNumber := number - uint64(len(l.segments))
-	liveBytes := make([]int64, len(l.segments))
 	for rangeID, stored := range l.ranges {
 		state.ranges = append(state.ranges, rangeSummary{
 			rangeID: rangeID, hasBase: stored.HasBase, isRecovering: stored.IsRecovering,
 			entryCount: uint64(len(stored.Entries)), hardState: stored.HardState, base: stored.Base, metadata: stored.Metadata,
 		})
-		for _, location := range stored.Entries {
-			liveBytes[location.segmentNumber-firstNumber] += location.byteCount
-		}
 	}
-	// A short segment, left by a restart, counts in full so that the number of files is bounded too.
-	getCost := func(stored segment) int64 { return max(stored.byteCount, l.segmentBytes) }
-	excessBytes := -spareSegmentCount * l.segmentBytes
-	for index, stored := range l.segments {
-		excessBytes += getCost(stored) - 2*liveBytes[index]
-	}
+	liveBytes := l.countLiveBytes()
+	excessBytes := l.getExcessBytes(liveBytes)
 	var relocatedBytes int64
 	var relocatedSegmentCount int
 	for index, stored := range l.segments {
@@ -43,20 +35,45 @@ func (l *Log) buildCheckpoint(number uint64) (state *checkpoint, obsoleteCount i
 			relocatedBytes += liveBytes[index]
 			relocatedSegmentCount++
 		}
-		excessBytes -= getCost(stored) - liveBytes[index]
+		excessBytes -= l.getSegmentCost(stored) - liveBytes[index]
 		obsoleteCount++
 	}
 	state.firstSegmentNumber = firstNumber + uint64(obsoleteCount)
 	return state, obsoleteCount, nil
 }
 
-// hasSpaceToRelocate is false only at a start, whose writes fail instead of waiting for space.
-func (l *Log) hasSpaceToRelocate(byteCount int64) bool {
-	if l.active.file != nil {
-		return true
+// countLiveBytes returns the size of the live entries in each segment.
+func (l *Log) countLiveBytes() []int64 {
+	liveBytes := make([]int64, len(l.segments))
+	for _, stored := range l.ranges {
+		for _, location := range stored.Entries {
+			liveBytes[location.segmentNumber-l.segments[0].number] += location.byteCount
+		}
 	}
+	return liveBytes
+}
+
+// getSegmentCost counts a short segment, left by a restart, in full, so that the number of files is bounded too.
+func (l *Log) getSegmentCost(stored segment) int64 {
+	if l.isSpaceShort {
+		return max(stored.fileBytes, l.getSegmentBytes()) // A reused file keeps its size.
+	}
+	return max(stored.byteCount, l.segmentBytes)
+}
+
+// getExcessBytes returns by how much the segments exceed what their liveBytes justify.
+func (l *Log) getExcessBytes(liveBytes []int64) int64 {
+	excessBytes := -spareSegmentCount * l.getSegmentBytes()
+	for index, stored := range l.segments {
+		excessBytes += l.getSegmentCost(stored) - 2*liveBytes[index]
+	}
+	return excessBytes
+}
+
+// hasSpaceToRelocate keeps a rotation from waiting for space, and with it every vote.
+func (l *Log) hasSpaceToRelocate(byteCount int64) bool {
 	space, err := l.fileSystem.GetSpace(l.directory)
-	return err != nil || space.AvailableBytes >= byteCount+l.segmentBytes
+	return err != nil || space.AvailableBytes >= byteCount+l.getSegmentBytes()
 }
 
 // relocateEntries moves the live entries of source into state, the checkpoint of segment targetNumber.

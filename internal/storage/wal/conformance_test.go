@@ -16,10 +16,11 @@ const testSegmentBytes = 2048
 
 // harness runs a log on a file system in memory, which can lose unsynced writes.
 type harness struct {
-	t          *testing.T
-	fileSystem *storagetest.FileSystem
-	log        *Log
-	bootID     uint64
+	t            *testing.T
+	fileSystem   *storagetest.FileSystem
+	log          *Log
+	bootID       uint64
+	isSpaceShort func() bool
 }
 
 func newHarness(t *testing.T) *harness {
@@ -29,7 +30,7 @@ func newHarness(t *testing.T) *harness {
 }
 
 func (h *harness) openLog() (err error) {
-	h.log, err = Open("/data/wal", "/run", Options{SegmentBytes: testSegmentBytes, FileSystem: h.fileSystem, bootID: h.bootID})
+	h.log, err = Open("/data/wal", "/run", Options{SegmentBytes: testSegmentBytes, FileSystem: h.fileSystem, bootID: h.bootID, IsSpaceShort: h.isSpaceShort})
 	return err
 }
 
@@ -75,4 +76,13 @@ func (h *harness) interruptOperation(random *rand.Rand, isIntact bool, runOperat
 
 func TestLogConformance(t *testing.T) {
 	storagetest.RunLogSuite(t, func(t *testing.T) storagetest.LogHarness { return newHarness(t) })
+}
+
+func TestLogConformanceWithIntermittentShortage(t *testing.T) {
+	storagetest.RunLogSuite(t, func(t *testing.T) storagetest.LogHarness {
+		appendCount := 0
+		h := &harness{t: t, fileSystem: storagetest.NewFileSystem(), isSpaceShort: func() bool { appendCount++; return appendCount%40 < 20 }}
+		require.NoError(t, h.openLog())
+		return h
+	})
 }

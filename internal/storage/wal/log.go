@@ -32,6 +32,8 @@ type Options struct {
 	Ownership  storage.Ownership
 	// IsRestored is the operator's statement that the directory may lack acknowledged batches. The verdict is then RolledBack.
 	IsRestored bool
+	// IsSpaceShort, unless it is nil, is called by each Append. While it returns true, the log keeps few compacted entries and no unused file.
+	IsSpaceShort func() bool
 
 	bootID uint64 // Unless zero, it replaces the kernel's in tests.
 }
@@ -48,13 +50,14 @@ type entryLocation struct {
 
 // Log is a storage.Log on disk. The caller ensures that one process at a time opens its directory.
 type Log struct {
-	fileSystem   disk.FileSystem
-	directory    string
-	segmentBytes int64
-	counterPath  string
-	bootID       uint64
-	ownership    storage.Ownership
-	isRestored   bool
+	fileSystem    disk.FileSystem
+	directory     string
+	segmentBytes  int64
+	counterPath   string
+	bootID        uint64
+	ownership     storage.Ownership
+	isRestored    bool
+	checkShortage func() bool
 
 	storeID          uint64
 	batchNumber      uint64 // Of the last frame.
@@ -64,6 +67,7 @@ type Log struct {
 	active           activeSegment
 	obsoleteSegments []segment // Ascending. Their files still exist.
 	hasSpare         bool
+	isSpaceShort     bool // At the last Append.
 	counterFile      disk.File
 	syncMarkFile     disk.File
 	// staleNumbers are the segments that Load has found obsolete.
@@ -114,6 +118,7 @@ func newLog(directory, runtimeDirectory string, options Options) *Log {
 		fileSystem: cmp.Or[disk.FileSystem](options.FileSystem, disk.OS{}), directory: directory,
 		segmentBytes: cmp.Or(options.SegmentBytes, DefaultSegmentBytes), counterPath: filepath.Join(runtimeDirectory, counterFileName),
 		bootID: cmp.Or(options.bootID, getBootID()), ownership: options.Ownership, isRestored: options.IsRestored, ranges: logstate.Ranges[entryLocation]{},
+		checkShortage: options.IsSpaceShort,
 	}
 	log.restoreChecker = restorecheck.Checker{FileSystem: log.fileSystem, Directory: directory, CounterPath: log.counterPath, CounterBytes: counterBytes}
 	return log
@@ -215,13 +220,14 @@ func (l *Log) Append(updates []storage.LogUpdate) error {
 
 func (l *Log) appendBatch(updates []storage.LogUpdate) error {
 	var err error
-	if l.active.updateBytes >= l.segmentBytes {
-		if err = l.rotateSegment(); err == nil {
-			err = l.restoreChecker.WriteOrigin(l.getOrigin())
-		}
+	if l.isSpaceShort = l.checkShortage != nil && l.checkShortage(); l.isSpaceShort {
+		err = l.removeUnusedFiles()
+	}
+	if err == nil && l.active.updateBytes >= l.getSegmentBytes() {
+		err = l.replaceActiveSegment()
 	}
 	// A compaction makes many segments obsolete at once. The next rotations reuse them, and no Append removes more than one.
-	if err == nil {
+	if err == nil && !l.isSpaceShort {
 		err = l.releaseObsoleteSegment(len(l.segments) - 1)
 	}
 	if err != nil {
@@ -241,7 +247,17 @@ func (l *Log) appendBatch(updates []storage.LogUpdate) error {
 		return err
 	}
 	l.restoreChecker.RequestStampRenewal()
-	return l.writeCounter()
+	if err := l.writeCounter(); err != nil || !l.isSpaceShort || !hasCompaction(updates) {
+		return err
+	}
+	return l.shrinkFiles()
+}
+
+func (l *Log) replaceActiveSegment() error {
+	if err := l.rotateSegment(); err != nil {
+		return err
+	}
+	return l.restoreChecker.WriteOrigin(l.getOrigin())
 }
 
 func newEntryLocation(segmentNumber uint64, entry storage.LogEntry) entryLocation {

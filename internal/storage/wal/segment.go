@@ -31,11 +31,11 @@ type segment struct {
 	number          uint64
 	lastBatchNumber uint64
 	byteCount       int64 // Up to the end of the last frame.
+	fileBytes       int64
 }
 
 type activeSegment struct {
 	file        disk.File
-	fileBytes   int64
 	updateBytes int64 // Excludes the checkpoint.
 }
 
@@ -51,7 +51,7 @@ func (l *Log) writeUpdates(updates []storage.LogUpdate) error {
 	l.batchNumber++
 	buffer := appendFrame(l.buffer[:0], current.salt, l.batchNumber, func(buffer []byte) []byte { return appendUpdates(buffer, updates) })
 	frameBytes := int64(len(buffer))
-	if padding := min(paddingBytes, l.segmentBytes); current.byteCount+frameBytes > l.active.fileBytes && frameBytes < padding/4 {
+	if padding := min(paddingBytes, l.segmentBytes); current.byteCount+frameBytes > current.fileBytes && frameBytes < padding/4 {
 		buffer = append(buffer, make([]byte, padding)...)
 	}
 	buffer = append(buffer, make([]byte, -(current.byteCount+int64(len(buffer)))&(blockBytes-1))...)
@@ -61,7 +61,7 @@ func (l *Log) writeUpdates(updates []storage.LogUpdate) error {
 	if int64(cap(buffer)) <= l.segmentBytes {
 		l.buffer = buffer
 	}
-	l.active.fileBytes = max(l.active.fileBytes, current.byteCount+int64(len(buffer)))
+	current.fileBytes = max(current.fileBytes, current.byteCount+int64(len(buffer)))
 	l.active.updateBytes += frameBytes
 	current.byteCount += frameBytes
 	current.lastBatchNumber = l.batchNumber
@@ -129,8 +129,9 @@ func (l *Log) createSegment(number uint64, state *checkpoint) error {
 	salt := rand.Uint64()
 	content := appendFrame(encodeSegmentHeader(salt, previousSalt, l.ownership.Owner), salt, l.batchNumber,
 		func(buffer []byte) []byte { return appendCheckpoint(buffer, state) })
-	l.active.fileBytes = max(fileBytes, int64(len(content)))
-	l.segments = append(l.segments, segment{salt: salt, number: number, lastBatchNumber: l.batchNumber, byteCount: int64(len(content))})
+	l.segments = append(l.segments, segment{
+		salt: salt, number: number, lastBatchNumber: l.batchNumber, byteCount: int64(len(content)), fileBytes: max(fileBytes, int64(len(content))),
+	})
 	if _, err := file.WriteAt(content, 0); err != nil {
 		return err
 	}
@@ -174,7 +175,7 @@ func decodeSegment(path string, number uint64, data []byte) (*segmentContent, er
 	content := &segmentContent{
 		segment: segment{
 			isFormat1: header.version == 1, salt: header.salt, number: number,
-			lastBatchNumber: lastFrame.batchNumber, byteCount: int64(lastFrame.getEndOffset()),
+			lastBatchNumber: lastFrame.batchNumber, byteCount: int64(lastFrame.getEndOffset()), fileBytes: int64(len(data)),
 		},
 		path: path, frames: frames, batches: make([][]storage.LogUpdate, len(frames)-1),
 	}

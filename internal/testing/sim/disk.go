@@ -9,6 +9,7 @@ import (
 	clustersettings "github.com/leasekv/leasekv/internal/cluster/settings"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/capacity"
 	"github.com/leasekv/leasekv/internal/storage/memory"
 )
 
@@ -166,4 +167,30 @@ func (c *paddedCursor) Next() (storage.Write, bool, error) {
 	write, isValid, err := c.Cursor.Next()
 	c.needsPadding = write.Exists
 	return write, isValid, err
+}
+
+// diskMargin is the capacity.Margin of a disk with limited space.
+const diskMargin = 128 << 20
+
+// limitDiskSpace sets the space that the nodes measure. Writes do not change it.
+func (s *simulation) limitDiskSpace(availableBytes int64, ids ...topology.NodeID) {
+	s.tracef("nodes %v have %d bytes of disk space", ids, availableBytes)
+	for _, id := range ids {
+		s.getNode(id).diskLedger.SetSpace(availableBytes, diskMargin)
+	}
+}
+
+func (s *simulation) freeDiskSpace(ids ...topology.NodeID) {
+	s.limitDiskSpace(capacity.AmpleBytes, ids...)
+}
+
+// scheduleFullDisks moves the space of each node across the floors of diskMargin during the fault phase.
+func (s *simulation) scheduleFullDisks() {
+	for _, n := range s.nodes {
+		for range 3 {
+			availableBytes := diskMargin*drawElement[int64](s.random, 0, 3, 4, 6, 8, 8, 32)/32 + drawElement[int64](s.random, 0, 2<<10, 64<<10)
+			s.schedule(s.drawDuration(0, s.faultPhase-1), func() { s.limitDiskSpace(availableBytes, n.id) })
+		}
+		s.schedule(s.faultPhase, func() { s.freeDiskSpace(n.id) })
+	}
 }

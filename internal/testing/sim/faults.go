@@ -130,6 +130,9 @@ var faultKinds = []faultKind{
 // injectFaults runs the fault phase.
 func (s *simulation) injectFaults() {
 	s.faultKinds = slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool { return !slices.Contains(s.faultNames, kind.name) })
+	if s.hasFullDisks {
+		s.scheduleFullDisks()
+	}
 	if s.startsAtVersion8 {
 		s.schedule(s.drawDuration(0, s.faultPhase), func() { s.finishUpgrade(s.getNode(drawElement(s.random, s.cluster.Nodes...).ID)) })
 	}

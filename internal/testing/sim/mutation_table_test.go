@@ -15,6 +15,8 @@ var mutations = []mutation{
 	{"r1-cover-survives-new-stream", "engine/replica/placement.go", "if l.IsCovering {\n", "if false {\n"},
 	{"r1-intent-without-cover", "engine/replica/lease_intent.go", "l == nil || !l.IsCovering {", "l == nil {"},
 
+	{"space-not-reported", "engine/replica/health_space.go", "own.isLimited {", "false {"},
+
 	{"exclusion-keeps-all-grants", "engine/replica/lease_grant.go", "s.exclusion.WithholdsGrants ||", ""},
 	{"exclusion-ends-all-grants", "engine/replica/lease_grant.go", "s.exclusion.WithholdsGrants ||", "s.exclusion.IsExcluded() ||"},
 	{"exclusion-grant-above-max-round-trip", "engine/replica/lease_grant.go", "|| s.roundTrip > e.timing.GetMaxRoundTrip()", ""},
@@ -254,7 +256,7 @@ var mutations = []mutation{
 	{"r7-whole-snapshot-of-epoch-not-staged", "engine/replica/snapshot_install.go", "= isEpochStart && ", "= isEpochStart && install.isDelta && "},
 	{"r7-staged-snapshot-not-cleared", "engine/replica/snapshot_install.go", "true, invalidation.Clear, ", "true, false, "},
 	{"r7-copy-cleared-beside-own-log", "engine/replica/snapshot_install.go", "if r.commitFromOwnLog(position) {", "if false {"},
-	{"r7-appends-without-copy", "engine/replica/raft_message.go", "(r.canExtendLog() && r.hasDurableIndex(r.replacementIndex) || hasStartedWithoutCopy)", "(true || hasStartedWithoutCopy)"},
+	{"r7-appends-without-copy", "engine/replica/raft_message.go", "r.canExtendLog() && r.hasDurableIndex(r.replacementIndex) || hasStartedWithoutCopy", "(true || hasStartedWithoutCopy)"},
 	{"r7-restart-forgets-cleared-copy", "engine/replica/snapshot_install.go", "if r.voter != nil && r.hasHadCopy {", "if false {"},
 	{"r7-snapshot-drops-encoding", "engine/message/transfer.go", "m.writes = field.AppendWrite(", "write.Encoding = storage.PlainString\nm.writes = field.AppendWrite("},
 	{"r7-chunk-gap-ignored", "engine/replica/snapshot_install.go", " || chunk.Sequence != s.snapshotSequence {", " {"},

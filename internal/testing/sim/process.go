@@ -15,6 +15,7 @@ import (
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/capacity"
 )
 
 // wallEpoch is the Unix time, in nanoseconds, at which every run starts.
@@ -40,6 +41,7 @@ type node struct {
 	unboundedUntil time.Duration
 	// messagesLostUntil drops the messages in flight that the node has sent before that time.
 	messagesLostUntil time.Duration
+	diskLedger        capacity.Ledger
 	diskStalledUntil  [replica.QueueCount]time.Duration
 
 	// hasLostData and isRecovering are set from the fault until the node reports that it has recovered.
@@ -117,12 +119,13 @@ func (s *simulation) startNode(n *node) {
 		handler = slog.NewTextHandler(p, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: dropTimeAttribute})
 	}
 	n.process = p
+	n.diskLedger.ClearBacklog()
 	p.log.Log = interruptibleLog{n.disk.log, p}
 	engines, err := replica.NewEngineSet(replica.Options{
 		NodeID: n.id, Cluster: p.cluster, LeasePeriod: cmp.Or(s.editedLeasePeriod, s.leasePeriod), Visibility: s.visibility, MemoryBytes: s.memoryBytes, MaxBatchBytes: s.maxBatchBytes,
 		CheckpointInterval: s.checkpointInterval, DigestInterval: s.digestInterval, OmitsPauseMargin: s.omitsPauseMargin, SiteAsymmetries: s.statedAsymmetries,
 		Clock: p, Random: rand.New(&processRandom{rand.NewPCG(s.random.Uint64(), 0), s.hasEqualNonces}),
-		Host: p, PolicyOverride: p.overridePolicy, Logger: slog.New(probingHandler{handler, p}),
+		DiskLedger: &n.diskLedger, Host: p, PolicyOverride: p.overridePolicy, Logger: slog.New(probingHandler{handler, p}),
 		Changes: p.changes, Store: observedStore{n.disk.store, p}, Log: &p.log, IsLogRolledBack: n.disk.isRolledBack, IsLogCopied: n.disk.isCopy, Settings: n.disk.settings,
 	}, max(s.shardCount, 1), func(options *replica.Options) { options.Network = shardNetwork{p, options.Shard.Index} })
 	p.engine, n.disk.isRolledBack, n.disk.isCopy = &engineSet{engines, p.cluster}, false, false

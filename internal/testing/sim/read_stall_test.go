@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 func TestConditionalWriteSucceedsAtIdleLeaderWithStalledReads(t *testing.T) {
@@ -26,5 +24,5 @@ func TestConditionalWriteSucceedsAtIdleLeaderWithStalledReads(t *testing.T) {
 		return write
 	}
 	require.Equal(t, succeeded, runWrite("SET key id").outcome, "a log write reveals the stall")
-	assert.Equal(knownissue.ExpectFailure(t, "idle-leader-with-stalled-reads"), succeeded, runWrite("SET key id XX").outcome)
+	assert.Equal(t, succeeded, runWrite("SET key id XX").outcome)
 }

@@ -33,6 +33,7 @@ type settings struct {
 	diskLatency        time.Duration
 	clockBound         time.Duration
 	hasUnboundedClocks bool
+	hasFullDisks       bool
 	// hasPaddedSnapshots makes each existing key of a snapshot fill a chunk, so that installations get interrupted.
 	hasPaddedSnapshots bool
 	// wholeSnapshotChunkCount is the number of padding chunks at the start of each whole snapshot.
@@ -115,6 +116,7 @@ func drawSettings(seed uint64) settings {
 	}
 	chosen.shardCount = max(1, int(seed%7)-3) // Two or three for two seeds in seven.
 	chosen.hasSealedKeys = chosen.slotCount > 1 && seed%3 != 0
+	chosen.hasFullDisks = seed%11 == 10
 	chosen.hasMixedVersions, chosen.startsAtVersion8 = seed%4 == 0, seed%5 == 0
 	chosen.exceedsAssumptions = random.IntN(5) == 0
 	if chosen.exceedsAssumptions {
