@@ -84,6 +84,27 @@ var scriptGrammar = map[string]string{
 		"({f(@expression)})[2]|math.floor(@expression)|(t.x or '3')|(@condition and @value or 1)",
 	"condition": "a<b|@expression<=@expression|@expression>@expression|@expression==@expression|@variable~=@value|not (@condition)|(@condition or @condition)",
 
+	// Precedence, metamethods and the order of evaluation.
+	"operators": "local log,m={},{} local function v(x) log[#log+1]=type(x) return x,9 end " +
+		"for e in ('add sub mul div mod pow unm concat eq lt @event index newindex call'):gmatch('%a+') do " +
+		"m['__'..e]=function(x,y) log[#log+1]=e..type(x)..type(y) return #log%3>0 and #log,8 end end " +
+		"local o,p=setmetatable({},m),setmetatable({},m) local r={pcall(function(...) v(o)[v(1)],v(p).x=@operation return @operation end,1,nil,3)} " +
+		"return show(log,r[1] and type(r[2])~='table' and r[2],r[3],r[4])",
+	"event":     "le|x",
+	"operation": "@operand|@operand|@operation @operator @operation|@operation @operator @operation|(@operation)|- @operation|not @operation|#@operand",
+	"operand":   "v(2)|v(o)|v(p)|v('1')|v(o).x|v(o)(v(1))|...|select('#',...)|v(nil)|v(4)",
+	"operator":  "+|-|*|/|%|^|..|==|~=|<|<=|>|>=|and|or",
+
+	// Keys that move between a table's array and its other entries, and closures over loop variables.
+	"table": "local t,f,sum={@elements},{},0 @update @update @update @update " +
+		"for k,v in pairs(t) do sum=sum+(tonumber(k) or 77)*v+1000 assert(t[k]==v) end " +
+		"for i=1,#f do sum=sum*3%9973+f[i]()+f[1]() end return show(sum,unpack(t,0,12))",
+	"elements": "|1,2,3|1,nil,3|[2]=5,[3]=6,x=1|[5]=1,unpack{1,2,3,4}|[2]=9,unpack{1,2,3}",
+	"update": "t[@key]=@index;|t[@key]=nil;|t[@key],t[@key]=t[@key],t[@key];|for i=@index,12,3 do t[i]=i end|for i=9,@index,-1 do t[i]=1 t['k'..i]=i end|" +
+		"for k,v in pairs(t) do t[k]=v%2==0 and v+1 or nil end|for i,v in ipairs(t) do f[#f+1]=function() v=v+i return v end end|" +
+		"for i=1,3 do local x=t[i] or 0 f[#f+1]=function() x=x+1 return x end if i==@index then break end x=x*2 end|@update @update",
+	"key": "@index|@index|4|6|0.5|'x'|'1'|true",
+
 	"call": "return show(@function)",
 	"function": "string.find(@text,'@pattern',@index)|string.find(@text,@text,@index,true)|string.match(@text,'@pattern')|string.gsub(@text,'@pattern',@replacement)|" +
 		"string.gsub(@text,'@pattern',@replacement,@index)|(function() local r={} for a,b in string.gmatch(@text,'@pattern') do r[#r+1]={a,b} end return r end)()|" +
@@ -135,7 +156,7 @@ func expandSymbol(random *rand.Rand, symbol string, depth int) string {
 func TestRandomScriptsMatchValkey(t *testing.T) {
 	t.Parallel()
 	evaluate := startValkey(t)
-	for symbol, count := range map[string]int{"program": 4000, "call": 30_000} {
+	for symbol, count := range map[string]int{"program": 4000, "operators": 3000, "table": 3000, "call": 30_000} {
 		random, mismatchCount := rand.New(rand.NewPCG(1, 2)), 0
 		for ; count > 0 && mismatchCount < 20; count-- {
 			source := expandSymbol(random, symbol, 0)

@@ -1,6 +1,7 @@
 package script
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -184,18 +185,26 @@ func (h constantHost) ExecuteCommand(buffer []byte, _ [][]byte, _ bool) ([]byte,
 }
 
 func BenchmarkPurchaseCheck(b *testing.B) {
-	script, err := Compile([]byte(`
-		if redis.call('GET', KEYS[1]) == 'frozen' then return 'frozen' end
-		if redis.call('GET', KEYS[2]) == 'revoked' then return 'revoked' end
-		if tonumber(redis.call('GET', KEYS[3])) < tonumber(ARGV[1]) then return 'over limit' end
-		return 'approved'`))
-	require.NoError(b, err)
-	call := newTestCall()
-	call.Keys, call.Host = [][]byte{[]byte("{card:1234567}:state"), []byte("{card:1234567}:token"), []byte("{card:1234567}:limit")}, constantHost("$5\r\n50000\r\n")
-	var reply []byte
-	b.ReportAllocs()
-	for b.Loop() {
-		reply, _ = script.Run(reply[:0], call)
+	for _, check := range []struct{ name, source, commandReply string }{
+		{"three_gets", `
+			if redis.call('GET', KEYS[1]) == 'frozen' then return 'frozen' end
+			if redis.call('GET', KEYS[2]) == 'revoked' then return 'revoked' end
+			if tonumber(redis.call('GET', KEYS[3])) < tonumber(ARGV[1]) then return 'over limit' end
+			return 'approved'`, "$5\r\n50000\r\n"},
+		{"mget_2KiB", "return redis.call('MGET', KEYS[1], KEYS[2], KEYS[3])", "*3\r\n" + strings.Repeat(string(protocol.AppendBulk(nil, make([]byte, 2<<10))), 3)},
+	} {
+		b.Run(check.name, func(b *testing.B) {
+			script, err := Compile([]byte(check.source))
+			require.NoError(b, err)
+			call := newTestCall()
+			call.Keys, call.Host = bytes.Fields([]byte("{card:1234567}:state {card:1234567}:token {card:1234567}:limit")), constantHost(check.commandReply)
+			reply, result := script.Run(nil, call)
+			require.False(b, result.IsFailed, string(reply))
+			b.ReportAllocs()
+			for b.Loop() {
+				reply, _ = script.Run(reply[:0], call)
+			}
+			b.ReportMetric(float64(result.StepCount), "steps/op")
+		})
 	}
-	require.Equal(b, "$8\r\napproved\r\n", string(reply))
 }

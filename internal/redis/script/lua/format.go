@@ -106,6 +106,9 @@ func TruncateToUnsigned(number float64) uint64 {
 }
 
 func (c conversion) formatUnsigned(s *State, integer uint64) string {
+	if c.verb == 'o' && c.hasFlag('#') && c.precision == 0 {
+		c.precision = 1
+	}
 	c.flags = strings.Map(func(flag rune) rune {
 		if flag == '+' || flag == ' ' || flag == '#' && integer == 0 {
 			return -1
