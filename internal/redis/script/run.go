@@ -37,7 +37,7 @@ type Result struct {
 const (
 	maxLineSize = 8 << 10 // A longer error or status is truncated, because readers limit the length of a line.
 	// The capacities of an execution's reused buffers.
-	commandBufferSize, reusedArgumentCount = 4 << 10, 16
+	argumentBufferSize, replyBufferSize, reusedArgumentCount = 4 << 10, 32 << 10, 16
 )
 
 // execution runs one script at a time.
@@ -45,8 +45,9 @@ type execution struct {
 	state lua.State
 	callState
 
-	argumentBuffer, replyBuffer [commandBufferSize]byte
-	arguments                   [reusedArgumentCount][]byte
+	argumentBuffer [argumentBufferSize]byte
+	replyBuffer    [replyBufferSize]byte
+	arguments      [reusedArgumentCount][]byte
 }
 
 // callState is the part of an execution that each run resets.

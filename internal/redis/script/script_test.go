@@ -132,6 +132,8 @@ func TestConcurrentRunsAreDeterministicAndIsolated(t *testing.T) {
 		for key in pairs(t) do order = order .. tostring(key) .. ',' end
 		order = order .. math.random(1000) .. KEYS[1] .. #ARGV .. tostring(redis.call('get', KEYS[1]))
 		KEYS[1], ARGV[2] = 'changed', 'added'
+		assert(not getmetatable(KEYS) and not ARGV.field)
+		setmetatable(KEYS, t) ARGV.field = 1
 		math.randomseed(5) redis.setresp(3)
 		return order`))
 	require.NoError(t, err)

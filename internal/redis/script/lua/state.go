@@ -34,6 +34,7 @@ type State struct {
 
 	stack         []Value     // Variables, arguments and results.
 	callLocations []*location // The active calls, innermost last.
+	arena         tableArena
 	run
 }
 
@@ -84,6 +85,7 @@ func (s *State) RunWithBudget(stepCount int, randomSeed uint64, body func()) (us
 		default:
 			failure = &Failure{Message: fmt.Sprint(InternalErrorPrefix, cause), Line: s.line}
 		}
+		s.arena.freeTables()
 		clear(retainedStack[:retainedStackSize])
 		s.stack, s.callLocations, s.run = retainedStack, s.callLocations[:0], run{}
 	}()

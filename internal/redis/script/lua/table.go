@@ -25,10 +25,34 @@ type Table struct {
 	isReadOnly bool // Such a table can be shared between runs and goroutines.
 }
 
-// NewTable returns a table whose array has arraySize nil elements.
+// tableArena holds the first tables of a run, so that a short script allocates nothing.
+type tableArena struct {
+	tables                   [8]Table
+	elements                 [32]Value
+	tableCount, elementCount int
+}
+
+func (a *tableArena) allocateTable(arraySize int) *Table {
+	end := a.elementCount + arraySize
+	if a.tableCount == len(a.tables) || end > len(a.elements) {
+		return &Table{array: make([]Value, arraySize)}
+	}
+	table := &a.tables[a.tableCount]
+	table.array = a.elements[a.elementCount:end:end]
+	a.tableCount, a.elementCount = a.tableCount+1, end
+	return table
+}
+
+func (a *tableArena) freeTables() {
+	clear(a.tables[:a.tableCount])
+	clear(a.elements[:a.elementCount])
+	a.tableCount, a.elementCount = 0, 0
+}
+
+// NewTable returns a table whose array has arraySize nil elements. It is valid until the run ends.
 func (s *State) NewTable(arraySize int) *Table {
 	s.ChargeSteps(objectStepCount + arraySize)
-	return &Table{array: make([]Value, arraySize)}
+	return s.arena.allocateTable(arraySize)
 }
 
 // NewLibrary returns a read-only table. Its metatable, which may be nil, and any table in constants must be read-only too.
