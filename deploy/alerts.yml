@@ -38,6 +38,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "One more voter failure stops reads and writes at {{ $labels.node }}."
+      - alert: LeasekvVoterReplaced
+        expr: max(leasekv_replaced_sites) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Standbys have replaced {{ $value }} voter sites."
+      - alert: LeasekvVoterMoveBlocked
+        expr: max(leasekv_problem{kind="voter_move_blocked"}) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A voter role cannot move to or from a standby. leasekv status has the reason."
       - alert: LeasekvVoterUnreachable
         expr: node_kind_peer:problem:max{kind="voter_unreachable"} == 1
         for: 5m

@@ -147,3 +147,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: The certificate of a expires in 23h 59m 0s.}
+  - interval: 1m
+    input_series:
+      - {series: 'leasekv_replaced_sites{instance="a"}', values: 0 2x3}
+      - {series: 'leasekv_problem{instance="a", kind="voter_move_blocked"}', values: 0 1x3}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: LeasekvVoterReplaced, exp_alerts: []}
+      - {eval_time: 2m, alertname: LeasekvVoterMoveBlocked, exp_alerts: []}
+      - eval_time: 1m
+        alertname: LeasekvVoterReplaced
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: Standbys have replaced 2 voter sites.}
+      - eval_time: 4m
+        alertname: LeasekvVoterMoveBlocked
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: A voter role cannot move to or from a standby. leasekv status has the reason.}

@@ -58,6 +58,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [Disagreeing voters](disagreeing-voters.md)
 - [The identity of data](data-identity.md)
 - [Membership changes](membership.md)
+- [Standby sites](standbys.md)
 
 ## Users, settings and versions
 

@@ -12,7 +12,7 @@ import (
 )
 
 func TestParseHostsAcceptsCommonSeparators(t *testing.T) {
-	const expected = "[{a europe false} {b asia false}] map[a:[h1 ::1] b:[h2]]"
+	const expected = "[{a europe false false } {b asia false false }] map[a:[h1 ::1] b:[h2]]"
 	for _, content := range []string{
 		"a europe h1\nb asia h2 # comment\n\na\teurope  ::1",
 		"a europe h1\nb asia h2\na europe [::1]",

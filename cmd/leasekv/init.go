@@ -19,18 +19,20 @@ import (
 )
 
 type initCommand struct {
-	ConfigPath   string             `name:"config" default:"cluster.toml" help:"File to write. It must not exist. The credentials are written beside it."`
-	HostsPath    string             `name:"hosts" xor:"site,topology,count,host" placeholder:"FILE" help:"File with the line SITE REGION HOST for each node."`
-	Sites        []string           `name:"site" sep:"none" xor:"site,topology,count,host" placeholder:"NAME:REGION:HOST,..." help:"A site and the host of each of its nodes. Repeatable."`
-	Topology     string             `xor:"topology" placeholder:"world8|world40|FILE" help:"Without --hosts or --site, take the sites from this topology (default: world8)."`
-	NodesPerSite *int               `xor:"count" placeholder:"N" help:"With a topology, the nodes at each site (default: 1)."`
-	HostPattern  string             `name:"host" xor:"host" placeholder:"PATTERN" help:"With a topology, the host of each node, such as {node}.example.com (default: 127.0.0.1)."`
-	VoterSites   []string           `name:"voters" placeholder:"SITE" help:"Voter sites (default: those of the topology, or five spread over the regions)."`
-	RangeCount   int                `name:"ranges" default:"512" help:"Number of ranges, a power of two. It cannot be changed later."`
-	BasePort     int                `default:"7000" help:"Client port. The admin port is 1000 higher and the peer port 2000 higher."`
-	ClockSource  config.ClockSource `name:"clock" default:"chrony" help:"Source of the wall clock's error bound: chrony, kernel, none, or stated with --set clock.bound=1ms."`
-	IsInsecure   bool               `name:"insecure" help:"Create no certificates or users. Nodes then need serve --insecure to leave loopback."`
-	Settings     []string           `name:"set" sep:"none" placeholder:"KEY=VALUE" help:"Change a setting, such as memory_limit=16GiB. Repeatable."`
+	ConfigPath    string             `name:"config" default:"cluster.toml" help:"File to write. It must not exist. The credentials are written beside it."`
+	HostsPath     string             `name:"hosts" xor:"site,topology,count,host" placeholder:"FILE" help:"File with the line SITE REGION HOST for each node."`
+	Sites         []string           `name:"site" sep:"none" xor:"site,topology,count,host" placeholder:"NAME:REGION:HOST,..." help:"A site and the host of each of its nodes. Repeatable."`
+	Topology      string             `xor:"topology" placeholder:"world8|world40|FILE" help:"Without --hosts or --site, take the sites from this topology (default: world8)."`
+	NodesPerSite  *int               `xor:"count" placeholder:"N" help:"With a topology, the nodes at each site (default: 1)."`
+	HostPattern   string             `name:"host" xor:"host" placeholder:"PATTERN" help:"With a topology, the host of each node, such as {node}.example.com (default: 127.0.0.1)."`
+	VoterSites    []string           `name:"voters" placeholder:"SITE" help:"Voter sites (default: those of the topology, or five spread over the regions)."`
+	StandbySites  []string           `name:"standbys" xor:"standbys" placeholder:"SITE" help:"Sites that replace silent voter sites (default: one fewer than the voters, spread over the regions)."`
+	HasNoStandbys bool               `name:"no-standbys" xor:"standbys" help:"Move no voter role without an operator."`
+	RangeCount    int                `name:"ranges" default:"512" help:"Number of ranges, a power of two. It cannot be changed later."`
+	BasePort      int                `default:"7000" help:"Client port. The admin port is 1000 higher and the peer port 2000 higher."`
+	ClockSource   config.ClockSource `name:"clock" default:"chrony" help:"Source of the wall clock's error bound: chrony, kernel, none, or stated with --set clock.bound=1ms."`
+	IsInsecure    bool               `name:"insecure" help:"Create no certificates or users. Nodes then need serve --insecure to leave loopback."`
+	Settings      []string           `name:"set" sep:"none" placeholder:"KEY=VALUE" help:"Change a setting, such as memory_limit=16GiB. Repeatable."`
 }
 
 const secureInstructions = `Each host needs only %[1]s and these files, at the same relative paths:
@@ -73,9 +75,22 @@ func (c *initCommand) Run(output io.Writer) error {
 	if err := file.Write(c.ConfigPath); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(output, "wrote %[1]s: sites %[3]d, nodes %[4]d, copies_per_site %[5]d\n"+instructions,
-		c.ConfigPath, file.Nodes[0].Name, len(file.Sites), len(file.Nodes), file.CopiesPerSite)
+	_, err = fmt.Fprintf(output, "wrote %[1]s: sites %[3]d, nodes %[4]d, copies_per_site %[5]d\n%[6]s"+instructions,
+		c.ConfigPath, file.Nodes[0].Name, len(file.Sites), len(file.Nodes), file.CopiesPerSite, formatStandbyAdvice(configuration.Cluster))
 	return err
+}
+
+func formatStandbyAdvice(cluster *topology.Cluster) string {
+	var names []string
+	for _, site := range cluster.Sites {
+		if site.IsStandby {
+			names = append(names, site.Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("These standby sites replace failed voter sites, so size them like those: %s\n", strings.Join(names, ", "))
 }
 
 func (c *initCommand) buildFile() (*config.File, error) {
@@ -92,6 +107,12 @@ func (c *initCommand) buildFile() (*config.File, error) {
 			return nil, fmt.Errorf("--voters names %q, which is not a site", name)
 		}
 	}
+	for _, name := range c.StandbySites {
+		if layout.hostsBySite[name] == nil {
+			return nil, fmt.Errorf("--standbys names %q, which is not a site", name)
+		}
+	}
+	hasDefaultStandbys := len(c.StandbySites) == 0 && !c.HasNoStandbys
 	file := config.NewFile()
 	file.Visibility.UrgentKeys = []string{config.FreezeKeyPattern}
 	file.ClusterClientPortOffset = config.StandardClusterClientPortOffset
@@ -105,7 +126,11 @@ func (c *initCommand) buildFile() (*config.File, error) {
 		if len(voterSites) > 0 {
 			site.IsVoter = slices.Contains(voterSites, site.Name)
 		}
+		site.IsStandby = hasDefaultStandbys && site.IsStandby && !site.IsVoter || slices.Contains(c.StandbySites, site.Name)
 		file.AddSite(site, layout.hostsBySite[site.Name], config.NewPorts(c.BasePort))
+	}
+	if hasDefaultStandbys {
+		file.ChooseStandbys()
 	}
 	return file, file.ApplySettings(c.Settings)
 }

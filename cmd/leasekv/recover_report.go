@@ -193,13 +193,15 @@ func (r *recoveryReport) describeRefusal() string {
 		reason := "too few of their voters or copies answer"
 		if slices.ContainsFunc(r.Ranges, func(plan forcedrecovery.Plan) bool { return plan.NeedsEveryVoter && len(plan.MissingNodes) > 0 }) {
 			reason = "they have no non-voter site, so a voter that does not answer could later serve the old data"
+		} else if slices.ContainsFunc(r.Ranges, func(plan forcedrecovery.Plan) bool { return plan.NeedsStandbys }) {
+			reason += ", and standbys that do not answer may have become their voters"
 		} else if slices.ContainsFunc(r.Ranges, func(plan forcedrecovery.Plan) bool { return plan.MayLackVoterChange && len(plan.MissingNodes) > 0 }) {
 			reason += " with their logs, so the other nodes may still serve them"
 		}
 		return fmt.Sprintf("%s; start %s, with empty disks if necessary, "+
 			"or name those that will never run again with --destroyed (a removed node by its ID), which needs --accept-data-loss", reason, formatShortList(r.MissingNodes))
 	case len(r.UnconfirmedNodes) > 0:
-		return fmt.Sprintf("%v; start %s, or verify that cluster.toml has the current voters and name those nodes or their sites with --absent",
+		return fmt.Sprintf("%v; start %s, or verify that cluster.toml is from the last membership command and name those nodes or their sites with --absent",
 			forcedrecovery.ErrUnconfirmedVoters, formatShortList(r.UnconfirmedNodes))
 	case len(r.UnfencedConfirmers) > 0:
 		return describeUnfencedConfirmers(r.UnfencedConfirmers)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"io"
 	"strconv"
 
@@ -10,12 +11,13 @@ import (
 )
 
 type siteCommand struct {
-	Add       siteAddCommand       `cmd:"" help:"Add a site."`
-	Remove    siteRemoveCommand    `cmd:"" help:"Remove a site and its nodes."`
-	MoveVoter siteMoveVoterCommand `cmd:"" help:"Move the voter role from one site to another."`
-	Promote   sitePromoteCommand   `cmd:"" help:"Make a site a voter."`
-	Demote    siteDemoteCommand    `cmd:"" help:"End a site's voter role."`
-	SetCopies siteSetCopiesCommand `cmd:"" help:"Set copies_per_site."`
+	Add         siteAddCommand         `cmd:"" help:"Add a site."`
+	Remove      siteRemoveCommand      `cmd:"" help:"Remove a site and its nodes."`
+	MoveVoter   siteMoveVoterCommand   `cmd:"" help:"Move the voter role from one site to another."`
+	Promote     sitePromoteCommand     `cmd:"" help:"Make a site a voter."`
+	Demote      siteDemoteCommand      `cmd:"" help:"End a site's voter role."`
+	SetStandbys siteSetStandbysCommand `cmd:"" help:"Choose the sites that replace silent voter sites."`
+	SetCopies   siteSetCopiesCommand   `cmd:"" help:"Set copies_per_site."`
 }
 
 type siteArgument struct {
@@ -80,6 +82,35 @@ func (c *siteDemoteCommand) Run(ctx context.Context, output io.Writer) error {
 	return c.runChange(ctx, output, func(cluster *topology.Cluster) (*topology.Cluster, error) {
 		return cluster.SetVoterRole(c.Name, false)
 	}, "site demote", c.Name)
+}
+
+type siteSetStandbysCommand struct {
+	changeFlags
+	Names       []string `arg:"" optional:"" name:"site" help:"Every standby site. One that has a voter role and is omitted keeps that role permanently."`
+	IsAutomatic bool     `name:"auto" xor:"choice" help:"Choose them as init does."`
+	IsEmpty     bool     `name:"none" xor:"choice" help:"Move no voter role without an operator."`
+}
+
+func (c *siteSetStandbysCommand) Run(ctx context.Context, output io.Writer) error {
+	if (len(c.Names) > 0) == (c.IsAutomatic || c.IsEmpty) {
+		return errors.New("expected exactly one of a list of sites, --auto and --none")
+	}
+	command := append([]string{"site set-standbys"}, c.Names...)
+	if c.IsAutomatic {
+		command = append(command, "--auto")
+	} else if c.IsEmpty {
+		command = append(command, "--none")
+	}
+	return c.runChange(ctx, output, func(cluster *topology.Cluster) (*topology.Cluster, error) {
+		if !c.IsAutomatic {
+			return cluster.SetStandbys(c.Names)
+		}
+		names := topology.SelectStandbySites(cluster.Sites, cluster.Nodes)
+		if len(names) == 0 {
+			return nil, errors.New("--auto needs three voter sites and one other site")
+		}
+		return cluster.SetStandbys(names)
+	}, command...)
 }
 
 type siteSetCopiesCommand struct {

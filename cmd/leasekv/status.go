@@ -13,6 +13,7 @@ import (
 	"github.com/leasekv/leasekv/internal/admin"
 	"github.com/leasekv/leasekv/internal/admin/status"
 	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/dev/devcluster"
 )
 
@@ -62,7 +63,7 @@ func formatReport(report admin.Report, showsNodes bool) string {
 	for _, site := range report.Sites {
 		movingRangeCount += site.MovingRangeCount
 		row := []any{
-			site.Name, site.Region, formatRole(site.IsVoter), formatRatio(site.ReadyNodeCount, site.NodeCount),
+			site.Name, site.Region, formatSiteRole(report.Sites, site.Site), formatRatio(site.ReadyNodeCount, site.NodeCount),
 			formatRatio(site.LeasedRangeCount, site.RangeCount), site.LeaderRangeCount,
 			formatMilliseconds(site.GrantDurationMs), formatMilliseconds(site.FeedLagMs), formatClockBound(site.ClockBoundMs),
 		}
@@ -91,6 +92,18 @@ func formatReport(report admin.Report, showsNodes bool) string {
 		text.WriteString("No site delays writes beyond its round trip.\n")
 	}
 	return text.String()
+}
+
+func formatSiteRole(sites []admin.SiteReport, site topology.Site) string {
+	switch {
+	case site.ReplacedSite != "":
+		return "voting-standby"
+	case site.IsStandby:
+		return "standby"
+	case slices.ContainsFunc(sites, func(other admin.SiteReport) bool { return other.ReplacedSite == site.Name }):
+		return "replaced"
+	}
+	return formatRole(site.IsVoter)
 }
 
 // formatProblems lists the nodes that are not ready: all of them, or else the first of each site.

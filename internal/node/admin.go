@@ -48,6 +48,7 @@ func (s *server) buildStatus(getProtocol func(*replica.Engine) status.Protocol) 
 	var shards []status.Protocol
 	s.callShards(func(engine *replica.Engine) { shards = append(shards, getProtocol(engine)) })
 	result.Protocol = status.MergeShards(shards)
+	result.Standbys = s.describeStandbys(cluster)
 	s.addHealthToStatus(&result)
 	// The client server counts every read that this site answered.
 	submittedCount := result.WaitedReadCount + result.SiteReadCount

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/admin"
@@ -30,12 +31,10 @@ func (s *server) startMembership() (func() error, error) {
 			return struct{}{}, s.writeMembership(ctx, &next)
 		}))
 	ctx, cancel := context.WithCancel(context.Background())
-	isStopped := make(chan struct{})
-	go func() {
-		defer close(isStopped)
-		s.watchMembership(ctx)
-	}()
-	return func() error { cancel(); <-isStopped; return nil }, nil
+	var group sync.WaitGroup
+	group.Go(func() { s.watchMembership(ctx) })
+	group.Go(func() { s.superviseVoters(ctx) })
+	return func() error { cancel(); group.Wait(); return nil }, nil
 }
 
 // watchMembership adopts the table in the local copy of the record, if this node has one, and continues an
@@ -122,6 +121,9 @@ func (s *server) writeMembership(ctx context.Context, next *membership.Record) e
 		return err
 	}
 	if next.Change != nil {
+		if version := s.GetCluster().ClusterVersion; next.Change.Target.HasStandbys() && !current.Cluster.HasStandbys() && !version.SupportsStandbys() {
+			return fmt.Errorf("%w: standbys need cluster version %d, and the cluster has %d; run leasekv upgrade finish", admin.ErrForbidden, topology.ClusterVersion9, version)
+		}
 		admin.AddAuditAttributes(ctx, "command", strings.Join(next.Change.Commands, "; "), "step", next.Change.Step)
 	}
 	next.Settings = current.Settings

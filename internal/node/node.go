@@ -82,6 +82,7 @@ type server struct {
 	readDelay   readDelayProbe
 	adminRoutes []admin.Route
 	health      healthMonitor
+	supervision supervisionState
 	settings    *settingsManager
 	auditor     admin.Auditor
 	latencies   latencyRecorders

@@ -35,7 +35,7 @@ func (m localMembership) ReadRecord(ctx context.Context) (*membership.Record, er
 }
 
 func (m localMembership) WriteRecord(ctx context.Context, next *membership.Record) error {
-	m.server.logger.Info("continuing a membership change whose command has ended", "revision", next.Revision)
+	m.server.logger.Info("changing the membership without a command", "revision", next.Revision)
 	return m.server.writeMembership(ctx, next)
 }
 
@@ -43,8 +43,8 @@ func (m localMembership) ListCopies(ctx context.Context, cluster *topology.Clust
 	return membership.QueryCopies(ctx, cluster, m.server.getConnector())
 }
 
-func (m localMembership) CollectStatuses(ctx context.Context, cluster *topology.Cluster) membership.Statuses {
-	return membership.QueryStatuses(ctx, cluster.Nodes, m.server.getConnector())
+func (m localMembership) CollectStatuses(ctx context.Context, nodes []topology.Node) membership.Statuses {
+	return membership.QueryStatuses(ctx, nodes, m.server.getConnector())
 }
 
 func (m localMembership) ReadCluster(ctx context.Context, node *topology.Node) (*topology.Cluster, error) {

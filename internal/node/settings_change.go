@@ -193,7 +193,7 @@ func (m *settingsManager) waitForSettings(ctx context.Context, expected *setting
 func countServableRanges(cluster *topology.Cluster, names []string) (rangeCount int) {
 	hasMajority := func(rangeID topology.RangeID) bool {
 		voters := cluster.GetVoters(rangeID)
-		named := slices.DeleteFunc(slices.Clone(voters), func(id topology.NodeID) bool { return !slices.Contains(names, cluster.GetNode(id).Name) })
+		named := slices.DeleteFunc(cluster.ListFormerAndCurrentVoters(rangeID), func(id topology.NodeID) bool { return !slices.Contains(names, cluster.GetNode(id).Name) })
 		return len(named) >= rangelog.GetMajority(len(voters))
 	}
 	if cluster.SupportsSettingsQuorums() && !hasMajority(command.LocateMembershipKey(cluster)) && len(names) < settings.GetNodeQuorumSize(len(cluster.Nodes)) {

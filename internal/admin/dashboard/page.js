@@ -94,7 +94,7 @@ const siteColumns = {
 const formatTraffic = (getContent, traffic, bounds) => (traffic.measuredSiteCount ? getContent(traffic, bounds) : missing);
 
 // These kinds do not say which of two nodes is at fault.
-const remoteKinds = ["majority_at_risk", "voter_unreachable", "round_trip_too_long", "version_mismatch", "certificate_mismatch"];
+const remoteKinds = ["majority_at_risk", "voter_unreachable", "voter_replaced", "voter_move_blocked", "round_trip_too_long", "version_mismatch", "certificate_mismatch"];
 const kindLabels = { slow_link: "slow link, delays writes" };
 
 // describeState returns a class and a text.
@@ -125,7 +125,7 @@ function createRow(site, state, traffic, bounds) {
     ...Object.values(siteColumns).map((getChildren) => getChildren(site)),
   ];
   return createElement("tr", "",
-    createElement("td", "", site.name, createElement("span", "detail", `${site.region} · ${site.voter ? `voter${leaderships}` : "non-voter"}`)),
+    createElement("td", "", site.name, createElement("span", "detail", `${site.region} · ${site.voter ? `voter${site.replaces ? ` for ${site.replaces}` : ""}${leaderships}` : site.standby ? "standby" : "non-voter"}`)),
     createElement("td", ...state),
     ...cells.map((children) => createElement("td", "", ...(site.reachable_node_count ? children : [missing]))));
 }

@@ -18,6 +18,8 @@ const (
 	MajorityLost     ProblemKind = "majority_lost"
 	MajorityAtRisk   ProblemKind = "majority_at_risk"
 	VoterUnreachable ProblemKind = "voter_unreachable"
+	VoterReplaced    ProblemKind = "voter_replaced"
+	VoterMoveBlocked ProblemKind = "voter_move_blocked"
 	RoundTripTooLong ProblemKind = "round_trip_too_long"
 	SlowLink         ProblemKind = "slow_link"
 	SlowDisk         ProblemKind = "slow_disk"
@@ -70,6 +72,10 @@ var Descriptions = map[ProblemKind]Description{
 		"Start or reconnect these voters, and restart no other until then."},
 	VoterUnreachable: {Warning, "LeasekvVoterUnreachable", "Voters that some nodes cannot reach",
 		"Check the voter, and TCP and UDP on its peer port."},
+	VoterReplaced: {Warning, "LeasekvVoterReplaced", "Standbys that have replaced a voter site",
+		"Repair that site, which then gets its role back. If it is gone, run leasekv site remove, and choose another standby."},
+	VoterMoveBlocked: {Warning, "LeasekvVoterMoveBlocked", "A voter role cannot move automatically",
+		"Start the sites that are down, add standbys with leasekv site set-standbys, or run leasekv site move-voter."},
 	NodeUnreachable: {Warning, "LeasekvNodeDown", "Nodes that do not answer on the admin port",
 		"Start them or repair the network. If a machine is gone, run leasekv node replace."},
 	RoundTripTooLong: {Warning, "LeasekvRoundTripTooLong", "Round trips above a quarter of lease_period",

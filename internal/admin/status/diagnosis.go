@@ -31,7 +31,8 @@ func (n *Node) Diagnose() []Problem {
 	for _, blockage := range n.Blockages {
 		blockages = append(blockages, Problem{Kind: RangesBlocked, Detail: blockage.Cause})
 	}
-	return slices.Concat(blockages, n.ConnectionProblems, n.diagnoseExclusion(), n.diagnoseRoundTrips(), n.diagnoseVoters(), n.diagnoseResources(), n.diagnoseClock(), n.diagnoseSettings())
+	return slices.Concat(blockages, n.ConnectionProblems, n.diagnoseExclusion(), n.diagnoseRoundTrips(), n.diagnoseVoters(), n.diagnoseStandbys(),
+		n.diagnoseResources(), n.diagnoseClock(), n.diagnoseSettings())
 }
 
 // CheckServing returns the reason why a node that has joined refuses the commands of some of its ranges, or nil.

@@ -46,6 +46,7 @@ type Node struct {
 	Storage
 	Clients
 	Settings
+	Standbys
 	AdminCounts
 }
 

@@ -25,6 +25,13 @@ const (
 	MaxLeasePeriod = time.Minute
 )
 
+// The default and the limits of standby_delay.
+const (
+	DefaultStandbyDelay = 5 * time.Minute
+	MinStandbyDelay     = time.Second
+	MaxStandbyDelay     = 7 * 24 * time.Hour
+)
+
 // Build validates the file. The error names every invalid setting.
 func (f *File) Build() (*Config, error) {
 	var check validator
@@ -46,6 +53,9 @@ func (f *File) Build() (*Config, error) {
 		file:                    *f,
 	}
 	built.ChangeHistoryLimit = check.parseByteSize("change_history_limit", cmp.Or(f.ChangeHistoryLimit, "8GiB"), 0)
+	if f.StandbyDelay != "" {
+		built.StandbyDelay = check.parseStandbyDelay(f)
+	}
 	if f.ShardCount < 0 || f.ShardCount > topology.MaxShardCount {
 		check.rejectValue("shard_count", strconv.Itoa(f.ShardCount), fmt.Sprintf("1 to %d, or 0 for the default", topology.MaxShardCount))
 	}
@@ -78,6 +88,18 @@ func ApplySharedSetting(assignment string, period time.Duration, visibility Visi
 	check := validator{errors: []error{file.ApplySettings([]string{assignment})}}
 	period = check.parseSharedSettings(&file)
 	return period, file.Visibility, errors.Join(check.errors...)
+}
+
+// ParseStandbyDelayAssignment returns the value of an assignment to standby_delay.
+func ParseStandbyDelayAssignment(assignment string) (time.Duration, error) {
+	var file File
+	check := validator{errors: []error{file.ApplySettings([]string{assignment})}}
+	delay := check.parseStandbyDelay(&file)
+	return delay, errors.Join(check.errors...)
+}
+
+func (v *validator) parseStandbyDelay(f *File) time.Duration {
+	return v.parseDuration("standby_delay", f.StandbyDelay, MinStandbyDelay, MaxStandbyDelay)
 }
 
 // parseSharedSettings checks the settings that can change online, and returns the lease period.

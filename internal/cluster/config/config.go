@@ -49,8 +49,10 @@ type Config struct {
 	// Cluster is the membership and placement that the file describes. A running cluster may have a later version.
 	Cluster     *topology.Cluster
 	LeasePeriod time.Duration
-	ShardCount  int   // Zero leaves the choice to bootstrap.
-	MemoryLimit int64 // Bytes per node.
+	// StandbyDelay is zero if the file has no standby_delay.
+	StandbyDelay time.Duration
+	ShardCount   int   // Zero leaves the choice to bootstrap.
+	MemoryLimit  int64 // Bytes per node.
 	// ChangeHistoryLimit bounds the bytes of a node's files for readers of the change stream.
 	ChangeHistoryLimit int64
 	Clock              Clock

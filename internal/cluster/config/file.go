@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -27,6 +28,7 @@ type File struct {
 	CopiesPerSite           int                `toml:"copies_per_site" comment:"How many nodes of each site hold each range."`
 	SeparatesCopyHosts      bool               `toml:"separate_copy_hosts,omitempty" comment:"The copies of a range in a site start on different hosts. Fixed when the cluster is created."`
 	LeasePeriod             string             `toml:"lease_period" comment:"After a failure, writes resume within this period plus the clock bound."`
+	StandbyDelay            string             `toml:"standby_delay,omitempty" comment:"A standby replaces a voter site that is silent for this long."`
 	MemoryLimit             string             `toml:"memory_limit" comment:"Memory per node."`
 	ChangeHistoryLimit      string             `toml:"change_history_limit,omitempty"`
 	LeaseTransport          string             `toml:"lease_transport"`
@@ -53,6 +55,9 @@ type SiteEntry struct {
 	Name    string `toml:"name"`
 	Region  string `toml:"region"`
 	IsVoter bool   `toml:"voter"`
+	// These are omitted if unset, because release b1d367f refuses a file with them.
+	IsStandby    bool   `toml:"standby,omitempty"`
+	ReplacedSite string `toml:"replaces,omitempty"`
 }
 
 // NodeEntry is one [[nodes]] table. Each listen address defaults to the advertised address.
@@ -163,7 +168,7 @@ func FormatNodeName(site string, index int) string { return fmt.Sprintf("%s-%d",
 
 // AddSite appends a site with one node for each element of hosts.
 func (f *File) AddSite(site topology.Site, hosts []string, ports Ports) {
-	f.Sites = append(f.Sites, SiteEntry{Name: site.Name, Region: site.Region, IsVoter: site.IsVoter})
+	f.Sites = append(f.Sites, SiteEntry(site))
 	for index, host := range hosts {
 		portOffset, lastID := 0, topology.NodeID(0)
 		for _, node := range f.Nodes {
@@ -181,6 +186,17 @@ func (f *File) AddSite(site topology.Site, hosts []string, ports Ports) {
 			ClientAddress: formatAddress(ports.Client),
 			AdminAddress:  formatAddress(ports.Admin),
 		})
+	}
+}
+
+// ChooseStandbys marks the default standby sites, unless the file has any.
+func (f *File) ChooseStandbys() {
+	if slices.ContainsFunc(f.Sites, func(site SiteEntry) bool { return site.IsStandby }) {
+		return
+	}
+	names := topology.SelectStandbySites(f.listSites(), f.listNodes())
+	for index, site := range f.Sites {
+		f.Sites[index].IsStandby = slices.Contains(names, site.Name)
 	}
 }
 

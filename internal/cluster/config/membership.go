@@ -56,7 +56,7 @@ func (f *File) setMembers(cluster *topology.Cluster) {
 	}
 	f.RangeCount, f.CopiesPerSite, f.Sites, f.Nodes = cluster.RangeCount, cluster.CopiesPerSite, nil, nil
 	for _, site := range cluster.Sites {
-		f.Sites = append(f.Sites, SiteEntry{Name: site.Name, Region: site.Region, IsVoter: site.IsVoter})
+		f.Sites = append(f.Sites, SiteEntry(site))
 	}
 	for _, node := range cluster.Nodes {
 		entry := previousEntries[node.ID]
@@ -70,11 +70,7 @@ func (f *File) buildCluster() (*topology.Cluster, error) {
 	if f.Membership != nil {
 		return f.decodeCluster()
 	}
-	sites := make([]topology.Site, len(f.Sites))
-	for index, site := range f.Sites {
-		sites[index] = topology.Site{Name: site.Name, Region: site.Region, IsVoter: site.IsVoter}
-	}
-	cluster, err := topology.NewCluster(f.RangeCount, f.CopiesPerSite, sites, f.listNodes())
+	cluster, err := topology.NewCluster(f.RangeCount, f.CopiesPerSite, f.listSites(), f.listNodes())
 	if err != nil {
 		return nil, err
 	}
@@ -83,6 +79,14 @@ func (f *File) buildCluster() (*topology.Cluster, error) {
 		return cluster, nil
 	}
 	return cluster.SeparateCopyHosts()
+}
+
+func (f *File) listSites() []topology.Site {
+	sites := make([]topology.Site, len(f.Sites))
+	for index, site := range f.Sites {
+		sites[index] = topology.Site(site)
+	}
+	return sites
 }
 
 func (f *File) listNodes() []topology.Node {

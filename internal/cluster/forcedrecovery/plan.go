@@ -37,6 +37,8 @@ type Plan struct {
 	NeedsEveryVoter bool `json:"needs_every_voter,omitempty"`
 	// MayLackVoterChange is set if too few voters with a log answer to show that the silent nodes are no majority of a later voter set.
 	MayLackVoterChange bool `json:"may_lack_voter_change,omitempty"`
+	// NeedsStandbys is set if MissingNodes has standbys that may have become a majority of the voters.
+	NeedsStandbys bool `json:"needs_standbys,omitempty"`
 	// Conflict has the histories among which the operator must choose before the range can be resumed.
 	Conflict []Branch `json:"conflict,omitempty"`
 	// IsPartitioned is set if Best cannot reach the voters, and has entries that the nodes that can reach them lack.
@@ -225,15 +227,31 @@ func (s *survey) listMissingNodes(best Copy) (missing []topology.NodeID) {
 			missing = append(missing, s.listSilentNodes(s.cluster.GetHolders(site.Name, s.rangeID))...)
 		}
 	}
-	missing = append(missing, s.listSilentNodes(s.kept)...)
+	missing = slices.Concat(missing, s.listSilentNodes(s.kept), s.listMissingCandidates())
 	slices.Sort(missing)
 	return slices.Compact(missing)
 }
 
-// listUnconfirmedNodes returns every silent node that the operator has not named, unless those that answer would know of a
-// change of the voters: half of the voters with their logs, and half of the non-voter sites or all but one.
+// knowsLatestVoters reports whether the nodes that answer would know of a change of the voters: half of the voters with their
+// logs, and half of the non-voter sites or all but one.
+func (s *survey) knowsLatestVoters() bool {
+	siteCount, answeredCount := s.countNonVoterSites()
+	return !s.mayLackVoterChange() && (s.hasHalfOfNonVoterSites() || siteCount-answeredCount <= 1)
+}
+
+// listMissingCandidates returns the silent nodes that automatic moves may have made a majority of the voters. The operator cannot
+// rule that out, so naming them as absent does not suffice. A move can remove a voter before it adds one.
+func (s *survey) listMissingCandidates() []topology.NodeID {
+	silent := s.listSilentNodes(s.cluster.ListCandidateVoters(s.rangeID))
+	if s.knowsLatestVoters() || 2*len(silent) < len(s.cluster.GetVoters(s.rangeID)) {
+		return nil
+	}
+	return silent
+}
+
+// listUnconfirmedNodes returns every silent node that the operator has not named, unless the others know the latest voters.
 func (s *survey) listUnconfirmedNodes() (unconfirmed []topology.NodeID) {
-	if siteCount, answeredCount := s.countNonVoterSites(); !s.mayLackVoterChange() && (s.hasHalfOfNonVoterSites() || siteCount-answeredCount <= 1) {
+	if s.knowsLatestVoters() {
 		return nil
 	}
 	for _, site := range s.cluster.Sites {
@@ -293,9 +311,10 @@ func (s *survey) buildPlan(blockage recovery.Blockage) Plan {
 	begun, fenced := s.getEpochs()
 	plan.Fence = Fence{Range: s.rangeID, Epoch: max(begun, fenced) + 1, Voters: s.cluster.GetVoters(s.rangeID)}
 	plan.Copies, plan.MissingNodes, plan.UnconfirmedNodes = s.copies, s.listMissingNodes(plan.Best), s.listUnconfirmedNodes()
-	plan.Fencing = PlanFencing(s.cluster, s.listVoterSets(plan.Best), func(id topology.NodeID) bool { return s.isAnswered[id] })
+	plan.Fencing = PlanFencing(s.cluster, s.listVoterSets(plan.Best), !s.knowsLatestVoters(), func(id topology.NodeID) bool { return s.isAnswered[id] })
 	nonVoterSiteCount, _ := s.countNonVoterSites()
 	plan.NeedsEveryVoter, plan.MayLackVoterChange = nonVoterSiteCount == 0, s.mayLackVoterChange()
+	plan.NeedsStandbys = slices.ContainsFunc(s.listMissingCandidates(), func(id topology.NodeID) bool { return !slices.Contains(plan.Voters, id) })
 	plan.mayLackLeasePeriod = !slices.ContainsFunc(s.copies, s.hasLog) && slices.ContainsFunc(s.cluster.Sites, func(site topology.Site) bool {
 		return len(s.listSilentNodes(s.cluster.GetHolders(site.Name, s.rangeID))) > 0
 	})

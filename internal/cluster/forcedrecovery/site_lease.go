@@ -17,11 +17,18 @@ type Fencing struct {
 	awaitsSiteLease bool
 }
 
-// PlanFencing takes no node as stopped because it was declared destroyed.
-func PlanFencing(cluster *topology.Cluster, voterSets [][]topology.NodeID, isAnswered func(topology.NodeID) bool) (fencing Fencing) {
+// PlanFencing takes no node as stopped because it was declared destroyed. mayLackVoterChange is set if the nodes that answer
+// may have missed automatic moves of the voter roles, as they may whenever most voters of a set are silent.
+func PlanFencing(cluster *topology.Cluster, voterSets [][]topology.NodeID, mayLackVoterChange bool, isAnswered func(topology.NodeID) bool) (fencing Fencing) {
 	layout := cluster.GetLayoutWithDestroyedNodes()
+	hasSilentMajority := func(voters []topology.NodeID) bool {
+		return 2*len(slices.DeleteFunc(slices.Clone(voters), isAnswered)) > len(voters)
+	}
+	if mayLackVoterChange || slices.ContainsFunc(voterSets, hasSilentMajority) {
+		voterSets = slices.Concat(voterSets, layout.ListUnfencedVoterSets(isAnswered))
+	}
 	for _, voters := range voterSets {
-		if silent := slices.DeleteFunc(slices.Clone(voters), isAnswered); 2*len(silent) > len(voters) && layout.GetSiteQuorum() > 0 {
+		if hasSilentMajority(voters) && layout.GetSiteQuorum() > 0 {
 			fencing.awaitsSiteLease = true
 			fencing.UnfencedConfirmers = append(fencing.UnfencedConfirmers, layout.ListUnfencedConfirmers(voters, isAnswered)...)
 		}

@@ -67,8 +67,8 @@ func QueryCluster(ctx context.Context, node *topology.Node, connector admin.Conn
 }
 
 // CollectStatuses implements Nodes.
-func (c *Client) CollectStatuses(ctx context.Context, cluster *topology.Cluster) Statuses {
-	return QueryStatuses(ctx, cluster.Nodes, c.connector)
+func (c *Client) CollectStatuses(ctx context.Context, nodes []topology.Node) Statuses {
+	return QueryStatuses(ctx, nodes, c.connector)
 }
 
 // ListCopies implements Nodes.

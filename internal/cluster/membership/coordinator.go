@@ -22,7 +22,7 @@ type Nodes interface {
 	ReadRecord(ctx context.Context) (*Record, error)
 	// WriteRecord stores record if it is the successor of the stored one. After an error the outcome is unknown.
 	WriteRecord(ctx context.Context, record *Record) error
-	CollectStatuses(ctx context.Context, cluster *topology.Cluster) Statuses
+	CollectStatuses(ctx context.Context, nodes []topology.Node) Statuses
 	// ListCopies returns the copies of each node that answers.
 	ListCopies(ctx context.Context, cluster *topology.Cluster) map[topology.NodeID][]forcedrecovery.Copy
 	// ReadCluster returns the configuration that node uses.
@@ -101,7 +101,7 @@ func (e *execution) advance(ctx context.Context) (Progress, error) {
 	if err != nil {
 		return progress, err
 	}
-	statuses := e.Nodes.CollectStatuses(ctx, record.Cluster)
+	statuses := e.Nodes.CollectStatuses(ctx, record.Cluster.Nodes)
 	if ctx.Err() != nil { // No node has answered, which says nothing about the nodes.
 		return Progress{}, nil //nolint:nilerr // Run reports the cause.
 	}

@@ -112,9 +112,9 @@ func (f *fakeNodes) ReadCluster(_ context.Context, node *topology.Node) (*topolo
 	return f.getHeldCluster(node.Name, f.getRecord().Cluster), f.injectFailure()
 }
 
-func (f *fakeNodes) CollectStatuses(_ context.Context, cluster *topology.Cluster) Statuses {
-	statuses := make(Statuses)
-	for _, node := range cluster.Nodes {
+func (f *fakeNodes) CollectStatuses(_ context.Context, nodes []topology.Node) Statuses {
+	statuses, cluster := make(Statuses), f.getRecord().Cluster
+	for _, node := range nodes {
 		if !strings.Contains(f.downNames, node.Name) {
 			statuses[node.ID] = &status.Node{ConfigurationID: f.getHeldCluster(node.Name, cluster).GetID()}
 		}
@@ -336,7 +336,7 @@ func TestAbortDoesNotWaitForTheCopy(t *testing.T) {
 	require.ErrorIs(t, nodes.runRequest(newAddition("a", buildNode("a2")), 50), context.Canceled)
 	record := nodes.getRecord()
 	require.Greater(t, record.Cluster.CountCopies("a"), 8)
-	next, err := NewAbort().begin(*record, nodes.CollectStatuses(t.Context(), record.Cluster))
+	next, err := NewAbort().begin(*record, nodes.CollectStatuses(t.Context(), record.Cluster.Nodes))
 	require.NoError(t, err)
 	require.Equal(t, record.Change.Origin.HolderIntervals, next.Cluster.HolderIntervals)
 }

@@ -58,6 +58,9 @@ func NewChange(command string, getTarget func(*topology.Cluster) (*topology.Clus
 			return record.redirectChange(target, append(required, slices.DeleteFunc(slices.Clone(record.Change.RequiredNodes), isDown)...))
 		}
 		record.Change = &Change{Origin: current, Target: target, Step: stepPrepare, RequiredNodes: required}
+		if current.OperatorRank != 0 && slices.ContainsFunc(target.ListGainingNodes(current), isDown) {
+			return record.redirectChange(target, required) // An automatic move never ends if its new voter has failed.
+		}
 		return &record, nil
 	}}
 }

@@ -24,7 +24,7 @@ func (r *Resumer) Advance(ctx context.Context, now time.Time) error {
 	if err != nil || record.Change == nil {
 		return err
 	}
-	statuses := r.Nodes.CollectStatuses(ctx, record.Cluster)
+	statuses := r.Nodes.CollectStatuses(ctx, record.Cluster.Nodes)
 	reconciled, err := record.reconcile(ctx, r.Nodes, statuses, nil)
 	if err != nil {
 		return err

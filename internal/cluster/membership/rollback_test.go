@@ -79,7 +79,7 @@ func TestConfigurationOfAnotherClusterIsIgnored(t *testing.T) {
 	require.NoError(t, nodes.runRequest(newRemoval("a0"), 100))
 	foreignID := nodes.rollBack(backup, "d1").FindNode("d1").ID
 	record := nodes.getRecord()
-	statuses := nodes.CollectStatuses(t.Context(), record.Cluster)
+	statuses := nodes.CollectStatuses(t.Context(), record.Cluster.Nodes)
 	statuses[foreignID].ClusterID = "other"
 	next, err := record.reconcile(t.Context(), nodes, statuses, nil)
 	require.NoError(t, err)

@@ -32,7 +32,7 @@ var ErrOtherUsersFile = errors.New("this node's users.toml differs from the most
 // exampleValues has each key that Change.Assignments can name.
 var exampleValues = map[string]string{
 	leasePeriodKey: "3s", "visibility.mode": "recent", "visibility.unscheduled_keys": `["*:freeze"]`, "visibility.lead_covers_expiry": "true",
-	urgentKeysKey: `["*:freeze"]`,
+	urgentKeysKey: `["*:freeze"]`, standbyDelayKey: "10m",
 }
 
 // Change is a request to change the settings.
@@ -137,13 +137,16 @@ func (s *Settings) applyAssignment(assignment string, change Change, defaults De
 	if key = strings.TrimSpace(key); !slices.Contains(keys, key) {
 		return fmt.Errorf("%.80q is not a cluster-wide setting, expected one of %s; for any other, edit cluster.toml and restart the node", key, strings.Join(keys, ", "))
 	}
+	if key == standbyDelayKey {
+		return s.applyStandbyDelay(assignment, change)
+	}
 	periods := s.GetLeasePeriods(defaults.LeasePeriod)
 	period, visibility, err := config.ApplySharedSetting(assignment, periods.Current, s.getVisibility(defaults))
 	if err != nil {
 		return fmt.Errorf("%w\nan example is '%s=%s'", err, key, exampleValues[key])
 	}
 	if key != leasePeriodKey && len(visibility.UrgentKeys) > 0 && !s.ClusterVersion.SupportsUrgentKeys() {
-		return fmt.Errorf("%s needs cluster version %d, and the cluster has %d; run leasekv upgrade finish", urgentKeysKey, topology.ClusterVersion9, s.ClusterVersion)
+		return s.newVersionError(urgentKeysKey)
 	}
 	if key == leasePeriodKey {
 		s.LeasePeriods = LeasePeriods{Current: period, Max: max(periods.Max, period), Confirmed: periods.Confirmed}
@@ -151,4 +154,18 @@ func (s *Settings) applyAssignment(assignment string, change Change, defaults De
 		s.Visibility, key = &visibility, visibilityKey
 	}
 	return s.recordChange(key, change)
+}
+
+func (s *Settings) applyStandbyDelay(assignment string, change Change) (err error) {
+	if !s.ClusterVersion.SupportsStandbys() {
+		return s.newVersionError(standbyDelayKey)
+	}
+	if s.StandbyDelay, err = config.ParseStandbyDelayAssignment(assignment); err != nil {
+		return err
+	}
+	return s.recordChange(standbyDelayKey, change)
+}
+
+func (s *Settings) newVersionError(key string) error {
+	return fmt.Errorf("%s needs cluster version %d, and the cluster has %d; run leasekv upgrade finish", key, topology.ClusterVersion9, s.ClusterVersion)
 }

@@ -21,6 +21,7 @@ type Settings struct {
 	Timestamp      uint64                  `json:"timestamp"`
 	ClusterVersion topology.ClusterVersion `json:"cluster_version,omitempty"`
 	LeasePeriods   LeasePeriods            `json:"lease_periods,omitzero"`
+	StandbyDelay   time.Duration           `json:"standby_delay,omitempty"`
 	Visibility     *config.Visibility      `json:"visibility,omitempty"`
 	Users          []security.UserEntry    `json:"users,omitempty"`
 	// RequestIDs identifies the latest changes, so that a request whose outcome is unknown can be repeated.
@@ -46,6 +47,11 @@ func (s *Settings) GetLeasePeriods(filePeriod time.Duration) LeasePeriods {
 	return cmp.Or(s.LeasePeriods, LeasePeriods{filePeriod, filePeriod, filePeriod})
 }
 
+// GetStandbyDelay takes the standby_delay of the node's file, or zero.
+func (s *Settings) GetStandbyDelay(fileDelay time.Duration) time.Duration {
+	return cmp.Or(s.StandbyDelay, fileDelay, config.DefaultStandbyDelay)
+}
+
 // Merge returns s itself unless received is newer. A rollback or a change without a quorum can make a newer version
 // that lacks something of s. The result then keeps what must not decrease or was changed later, and is newer than both.
 func (s *Settings) Merge(received *Settings) *Settings {
@@ -57,11 +63,12 @@ func (s *Settings) Merge(received *Settings) *Settings {
 	merged.LeasePeriods = cmp.Or(received.LeasePeriods, s.LeasePeriods)
 	merged.LeasePeriods.Max = max(merged.LeasePeriods.Max, s.LeasePeriods.Max)
 	merged.Visibility = cmp.Or(received.Visibility, s.Visibility)
+	merged.StandbyDelay = cmp.Or(received.StandbyDelay, s.StandbyDelay)
 	if received.Users == nil {
 		merged.Users = s.Users
 	}
 	if !merged.keepLaterChanges(s) && merged.ClusterVersion == received.ClusterVersion && merged.LeasePeriods == received.LeasePeriods &&
-		merged.Visibility == received.Visibility && len(merged.Users) == len(received.Users) {
+		merged.Visibility == received.Visibility && merged.StandbyDelay == received.StandbyDelay && len(merged.Users) == len(received.Users) {
 		return received
 	}
 	merged.Timestamp += 1 + uint64(merged.LeasePeriods.Max.Milliseconds()) // Of two such results, the higher Max wins.
@@ -90,6 +97,9 @@ func (s *Settings) validate() error {
 	if p := s.LeasePeriods; p != (LeasePeriods{}) &&
 		(min(p.Current, p.Confirmed) < config.MinLeasePeriod || max(p.Current, p.Confirmed) > p.Max || p.Max > config.MaxLeasePeriod) {
 		return fmt.Errorf("the lease periods %+v are inconsistent", p)
+	}
+	if s.StandbyDelay != 0 && s.StandbyDelay < config.MinStandbyDelay {
+		return fmt.Errorf("%s is %v, expected at least %v", standbyDelayKey, s.StandbyDelay, config.MinStandbyDelay)
 	}
 	if s.Users != nil {
 		return security.ValidateUsers(s.Users)

@@ -10,17 +10,19 @@ import (
 )
 
 const (
-	leasePeriodKey = "lease_period"
-	urgentKeysKey  = "visibility.urgent_keys"
+	leasePeriodKey  = "lease_period"
+	standbyDelayKey = "standby_delay"
+	urgentKeysKey   = "visibility.urgent_keys"
 	// UsersKey names the users in status.Settings.SettingDigests.
 	UsersKey = "users"
 )
 
 // Defaults has what one node uses until a setting is first changed online.
 type Defaults struct {
-	LeasePeriod time.Duration
-	Visibility  config.Visibility
-	Users       []security.UserEntry // Those in force, or nil without TLS.
+	LeasePeriod  time.Duration
+	StandbyDelay time.Duration
+	Visibility   config.Visibility
+	Users        []security.UserEntry // Those in force, or nil without TLS.
 }
 
 // Values has each key that Change.Assignments can name, with a value of the type that cluster.toml has.
@@ -38,6 +40,7 @@ type View struct {
 func (s *Settings) BuildView(defaults Defaults) View {
 	values := s.GetValues(defaults)
 	values[urgentKeysKey] = append([]string{}, s.getVisibility(defaults).UrgentKeys...)
+	values[standbyDelayKey] = s.GetStandbyDelay(defaults.StandbyDelay).String()
 	return View{values, s.GetLeasePeriods(defaults.LeasePeriod).Max.String(), security.SummarizeUsers(defaults.Users)}
 }
 
@@ -50,6 +53,9 @@ func (s *Settings) GetValues(defaults Defaults) Values {
 	}
 	if len(visibility.UrgentKeys) > 0 { // Otherwise the digest of the values equals that of release b1d367f.
 		values[urgentKeysKey] = visibility.UrgentKeys
+	}
+	if delay := s.GetStandbyDelay(defaults.StandbyDelay); delay != config.DefaultStandbyDelay {
+		values[standbyDelayKey] = delay.String()
 	}
 	return values
 }

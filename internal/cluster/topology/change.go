@@ -54,11 +54,14 @@ func (c *Cluster) AddSite(site Site, nodes []Node) (*Cluster, error) {
 	return d.buildCluster()
 }
 
-// RemoveSite removes a site and its nodes.
+// RemoveSite removes a site and its nodes. A standby that has its voter role keeps that.
 func (c *Cluster) RemoveSite(name string) (*Cluster, error) {
-	demoted, err := c.SetVoterRole(name, false)
-	if err != nil {
-		return nil, err
+	demoted := c
+	if c.FindReplacement(name) == nil {
+		var err error
+		if demoted, err = c.SetVoterRole(name, false); err != nil {
+			return nil, err
+		}
 	}
 	d := demoted.newDraft()
 	d.base = c
@@ -68,9 +71,15 @@ func (c *Cluster) RemoveSite(name string) (*Cluster, error) {
 }
 
 // SetVoterRole promotes or demotes a site. It refuses a demotion that leaves too few voter sites.
+// If a standby has the site's role, either takes it from the standby.
 func (c *Cluster) SetVoterRole(name string, isVoter bool) (*Cluster, error) {
 	if err := c.checkSite(name); err != nil {
 		return nil, err
+	}
+	if standby := c.FindReplacement(name); standby != nil && isVoter {
+		return c.MoveVoterRole(standby.Name, name)
+	} else if standby != nil {
+		return c.SetVoterRole(standby.Name, false)
 	}
 	d := c.newDraft()
 	hasVotes := slices.ContainsFunc(d.voterSites, func(row []string) bool { return slices.Contains(row, name) })
@@ -86,18 +95,31 @@ func (c *Cluster) SetVoterRole(name string, isVoter bool) (*Cluster, error) {
 }
 
 // MoveVoterRole makes the site to a voter of exactly the ranges of the site from, which stays a holder.
+// If a standby has the role of from, it gives the role up, or keeps it permanently if it is the site to.
 func (c *Cluster) MoveVoterRole(from, to string) (*Cluster, error) {
 	d := c.newDraft()
+	if standby := c.FindReplacement(from); standby != nil {
+		if from, d.findSite(standby.Name).ReplacedSite = standby.Name, ""; from == to {
+			return d.buildCluster()
+		}
+	}
+	if err := d.moveVoterRole(from, to); err != nil {
+		return nil, err
+	}
+	return d.buildCluster()
+}
+
+func (d *draft) moveVoterRole(from, to string) error {
 	source, destination := d.findSite(from), d.findSite(to)
 	if source == nil || !source.IsVoter {
-		return nil, fmt.Errorf("%q is not a voter site of the cluster", from)
+		return fmt.Errorf("%q is not a voter site of the cluster", from)
 	}
 	if destination == nil || destination.IsVoter {
-		return nil, fmt.Errorf("%q is not a non-voter site of the cluster", to)
+		return fmt.Errorf("%q is not a non-voter site of the cluster", to)
 	}
 	source.IsVoter, destination.IsVoter = false, true
 	substituteInRows(d.voterSites, from, to)
-	return d.buildCluster()
+	return nil
 }
 
 func substituteInRows[Element comparable](rows [][]Element, old, replacement Element) {

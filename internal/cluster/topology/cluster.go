@@ -13,6 +13,10 @@ type Site struct {
 	Name    string `json:"name"`
 	Region  string `json:"region"`
 	IsVoter bool   `json:"voter"`
+	// IsStandby lets the site get the voter role of a silent site without an operator.
+	IsStandby bool `json:"standby,omitempty"`
+	// ReplacedSite is set while a standby is a voter. It names the site that will get the role back.
+	ReplacedSite string `json:"replaces,omitempty"`
 }
 
 // Node is one server process.
@@ -56,10 +60,12 @@ type Cluster struct {
 	// know of that. An earlier release drops this field, after which leasekv recover asks again.
 	DestroyedNodeIDs []NodeID `json:"destroyed_node_ids,omitempty"`
 	// FormerLayout is the layout before RemoveDestroyedNodes, so that no run of leasekv recover lowers the number of sites that the
-	// next one must fence. Any other change of the membership clears it.
+	// next one must fence. Any other change by an operator clears it.
 	FormerLayout *SiteLayout `json:"former_layout,omitempty"`
 	// Timestamp is a hybrid logical time, in Unix microseconds, of the step that made this version. See StampAfter.
 	Timestamp uint64 `json:"timestamp,omitempty"`
+	// OperatorRank is zero unless an automatic move made this version. It is then the rank before the first of the consecutive ones.
+	OperatorRank uint64 `json:"operator_rank,omitempty"`
 	// ClusterVersion is a copy of that in the cluster-wide settings. It never decreases at a node.
 	ClusterVersion ClusterVersion `json:"cluster_version,omitempty"`
 

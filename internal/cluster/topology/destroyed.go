@@ -64,8 +64,8 @@ func (d *draft) replaceHolders(site string, isDestroyed func(NodeID) bool) {
 	}
 }
 
-// selectNewVoterSite returns the non-voter site with the fewest nodes of unreachable, and in a tie with the fewest voter
-// sites in its region, or nil if there is none.
+// selectNewVoterSite returns the non-voter site with the fewest nodes of unreachable, or nil if there is none. In a tie it
+// prefers a candidate site, and then the fewest voter sites in the region.
 func (d *draft) selectNewVoterSite(unreachable []NodeID) *Site {
 	unreachableCounts, regionCounts := map[string]int{}, map[string]int{}
 	for _, node := range d.nodes {
@@ -84,7 +84,11 @@ func (d *draft) selectNewVoterSite(unreachable []NodeID) *Site {
 	if len(candidates) == 0 {
 		return nil
 	}
+	ranks := map[string]int{}
+	for _, site := range d.base.ListCandidateSites() {
+		ranks[site.Name] = -1
+	}
 	return slices.MinFunc(candidates, func(left, right *Site) int {
-		return cmp.Or(unreachableCounts[left.Name]-unreachableCounts[right.Name], regionCounts[left.Region]-regionCounts[right.Region])
+		return cmp.Or(unreachableCounts[left.Name]-unreachableCounts[right.Name], ranks[left.Name]-ranks[right.Name], regionCounts[left.Region]-regionCounts[right.Region])
 	})
 }

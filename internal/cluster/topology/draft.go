@@ -43,6 +43,7 @@ func (d *draft) buildCluster() (*Cluster, error) {
 		Sites: slices.Clone(d.sites), Nodes: slices.Clone(d.nodes), HolderIntervals: make(map[string][]HolderInterval, len(d.sites)),
 		ClusterVersion: d.base.ClusterVersion, DestroyedNodeIDs: d.base.DestroyedNodeIDs,
 	}
+	EndObsoleteReplacements(next.Sites)
 	for _, site := range d.sites {
 		var intervals []HolderInterval
 		var previous []NodeID

@@ -11,7 +11,7 @@ import (
 type ConfigurationID struct {
 	// Rank orders configurations: a node replaces its own by any of a higher rank.
 	Rank uint64 `json:"rank"`
-	// Digest covers the members and the placement, but not Version, Timestamp, ClusterVersion, DestroyedNodeIDs and FormerLayout.
+	// Digest covers the members and the placement, but not Version, Timestamp, OperatorRank, ClusterVersion, DestroyedNodeIDs and FormerLayout.
 	Digest uint64 `json:"digest,string"`
 }
 
@@ -26,7 +26,7 @@ func (c *Cluster) IsNewerThan(other *Cluster) bool { return c.GetID().Rank > oth
 // StampAfter returns a copy of c that is newer than previous, and than every configuration stamped before now.
 func (c *Cluster) StampAfter(previous *Cluster, now time.Time) *Cluster {
 	stamped := *c
-	stamped.Timestamp = NewTimestamp(previous.GetID().Rank, now)
+	stamped.Timestamp, stamped.OperatorRank = NewTimestamp(previous.GetID().Rank, now), 0
 	return &stamped
 }
 
@@ -53,6 +53,7 @@ func (c *Cluster) Supersede(other *Cluster, now time.Time) *Cluster {
 
 func (c *Cluster) computeDigest() uint64 {
 	placement := *c
-	placement.Version, placement.Timestamp, placement.ClusterVersion, placement.DestroyedNodeIDs, placement.FormerLayout = 0, 0, 0, nil, nil
+	placement.Version, placement.Timestamp, placement.OperatorRank, placement.ClusterVersion = 0, 0, 0, 0
+	placement.DestroyedNodeIDs, placement.FormerLayout = nil, nil
 	return xxh3.Hash(placement.Encode())
 }

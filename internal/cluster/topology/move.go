@@ -18,14 +18,16 @@ func (c *Cluster) AdoptAddresses(nodes []Node, version uint64) (*Cluster, error)
 	return &next, nil
 }
 
-// ApplyMove returns the successor of c that has the addresses of edited, if edited has the rank of c and another
+// ApplyMove returns the successor of c that has the addresses of edited, if only automatic moves separate the two, and edited has another
 // address for the node movedID. Otherwise it returns c. Every node derives the same successor, and every membership
 // change outranks it, so an old file or an old disk undoes nothing.
 func (c *Cluster) ApplyMove(edited *Cluster, movedID NodeID) (*Cluster, error) {
 	member, moved := c.GetNode(movedID), edited.GetNode(movedID)
-	if edited.GetID().Rank != c.GetID().Rank || member == nil || moved == nil || member.Name != moved.Name ||
+	if edited.GetID().Rank < c.getOperatorRank() || edited.IsNewerThan(c) || member == nil || moved == nil || member.Name != moved.Name ||
 		member.PeerAddress == moved.PeerAddress && member.ClientAddress == moved.ClientAddress && member.AdminAddress == moved.AdminAddress {
 		return c, nil
 	}
-	return c.AdoptAddresses(edited.Nodes, c.Version+1)
+	next := *c
+	next.OperatorRank = 0
+	return next.AdoptAddresses(edited.Nodes, c.Version+1)
 }

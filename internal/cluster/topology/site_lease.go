@@ -8,6 +8,8 @@ type SiteLayout struct {
 	VoterCount int `json:"voter_count"`
 	// Sites has the nodes of each site.
 	Sites [][]NodeID `json:"sites"`
+	// CandidateSites has the elements of Sites to which a voter role can move automatically.
+	CandidateSites [][]NodeID `json:"candidate_sites,omitempty"`
 }
 
 // BuildSiteLayout returns the sites in the order of c.Sites.
@@ -15,6 +17,9 @@ func (c *Cluster) BuildSiteLayout() *SiteLayout {
 	layout := &SiteLayout{VoterCount: len(c.GetVoters(0))}
 	for _, site := range c.Sites {
 		layout.Sites = append(layout.Sites, c.GetSiteNodes(site.Name))
+	}
+	for _, site := range c.ListCandidateSites() {
+		layout.CandidateSites = append(layout.CandidateSites, c.GetSiteNodes(site.Name))
 	}
 	return layout
 }
@@ -54,6 +59,22 @@ func (l *SiteLayout) ListUnfencedConfirmers(voters []NodeID, isFenced func(NodeI
 		confirmers = append(confirmers, voters...)
 	}
 	return confirmers
+}
+
+// ListUnfencedVoterSets returns one voter set that automatic moves can have produced for each number of unfenced voters.
+func (l *SiteLayout) ListUnfencedVoterSets(isFenced func(NodeID) bool) (voterSets [][]NodeID) {
+	var fenced, unfenced []NodeID
+	for _, nodes := range l.CandidateSites {
+		if remaining := slices.DeleteFunc(slices.Clone(nodes), isFenced); len(remaining) > 0 {
+			unfenced = append(unfenced, remaining[0])
+		} else {
+			fenced = append(fenced, nodes[:min(len(nodes), 1)]...)
+		}
+	}
+	for candidates := slices.Concat(unfenced, fenced); len(candidates) >= max(l.VoterCount, 1); candidates = candidates[1:] {
+		voterSets = append(voterSets, candidates[:l.VoterCount])
+	}
+	return voterSets
 }
 
 // SupportsSiteLeaseCause reports whether every node can decode the blockage of a voter without a site lease.

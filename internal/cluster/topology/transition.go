@@ -2,6 +2,7 @@ package topology
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -53,16 +54,15 @@ func (d *draft) applyStep(step Step, final *draft) {
 		d.nodes = appendMissing(d.nodes, final.nodes)
 		for _, site := range final.sites {
 			if d.findSite(site.Name) == nil {
-				site.IsVoter = false // A recovery can end the change before StepSwitch.
+				site.IsVoter, site.IsStandby = false, false // A recovery can end the change before StepSwitch.
 				d.sites, d.holders[site.Name] = append(d.sites, site), make([][]NodeID, d.base.RangeCount)
 			}
 		}
 		d.combineHolders(final, appendMissing[NodeID])
 	case StepSwitch:
 		d.voterSites = final.voterSites
-		for index := range d.sites {
-			site := final.findSite(d.sites[index].Name)
-			d.sites[index].IsVoter = site != nil && site.IsVoter
+		for index, site := range d.sites {
+			d.sites[index] = *cmp.Or(final.findSite(site.Name), &Site{Name: site.Name, Region: site.Region})
 		}
 		d.combineHolders(final, func(current, target []NodeID) []NodeID { return appendMissing(target, current) })
 	case StepDrop:

@@ -55,7 +55,7 @@ func (c *Cluster) indexMembers() error {
 		}
 		slices.Sort(c.nodesBySite[site.Name])
 	}
-	return nil
+	return c.validateStandbys()
 }
 
 func (c *Cluster) indexNode(node *Node) error {

@@ -89,6 +89,7 @@ func (m *Manifest) createLayout(options Options) (*config.File, error) {
 	for _, site := range topology.Sites {
 		file.AddSite(site, slices.Repeat([]string{loopbackHost}, nodesPerSite), config.NewPorts(options.BasePort))
 	}
+	file.ChooseStandbys()
 	return file, writeJSON(m.GetTopologyPath(), topology)
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/dev/devcluster"
 )
 
 // newChange returns an action that runs a membership command to its end, as an operator does.
@@ -126,5 +127,35 @@ func buildDrain(build faultBuilder) faultBuilder {
 		f := r.overlapChange(r.newChange("node", "drain", node.Name), r.readNodeVersion, build(r, sites, duration))
 		f.repair = runInOrder(f.repair, r.waitForAllNodes, r.newChange("node", "add", node.Name, "--site="+node.Site, "--host="+node.ClientAddress))
 		return f
+	}
+}
+
+// buildStandbyReplacement fails two voter sites, and the third of sites once standbys have replaced those. The repair waits until
+// all three have their roles back. The faults are a lease period apart, so each has the target of a single one.
+func buildStandbyReplacement(build faultBuilder) faultBuilder {
+	return func(r *runner, sites []string, duration time.Duration) fault {
+		leasePeriod := convertMilliseconds(r.cluster.LeasePeriodMs)
+		setDelay := func(delay time.Duration) action { return r.newChange("config", "set", "standby_delay="+delay.String()) }
+		observer := r.selectNodes(r.getOtherSites(sites)[0])[0]
+		first, second, f := build(r, sites[:1], 0), build(r, sites[1:2], 0), build(r, sites[2:], duration)
+		f.sites = sites
+		f.inject = runInOrder(setDelay(2*leasePeriod), first.inject, newSleep(leasePeriod), second.inject, r.newReplacementWait(observer, 2), f.inject)
+		f.repair = runInOrder(f.repair, second.repair, first.repair, r.waitForAllNodes, r.newReplacementWait(observer, 0), setDelay(config.DefaultStandbyDelay))
+		return f
+	}
+}
+
+// newReplacementWait returns an action that waits until the node observer has siteCount replaced sites and no moving range.
+func (r *runner) newReplacementWait(observer devcluster.Node, siteCount int) action {
+	return func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+		defer cancel()
+		return retry.WaitUntil(ctx, func() error {
+			state, err := r.cluster.GetNodeStatus(ctx, &observer)
+			if err == nil && (state.ReplacedSiteCount != siteCount || state.MovingRangeCount > 0) {
+				err = fmt.Errorf("%s has %d replaced sites and %d moving ranges, expected %d and 0", observer.Name, state.ReplacedSiteCount, state.MovingRangeCount, siteCount)
+			}
+			return err
+		})
 	}
 }

@@ -118,6 +118,8 @@ func getScenarios() []scenario {
 		scenario{faultKind{"change-add-site", buildSiteAddition(buildCrash())}, 1, 1},
 		scenario{faultKind{"change-replace", buildReplacement(buildPartition)}, 2, 0},
 		scenario{faultKind{"change-move-voter", buildVoterMove(buildCrash())}, 1, 0},
+		scenario{faultKind{"standby", buildStandbyReplacement(buildCrash())}, 3, 0},
+		scenario{faultKind{"standby-cut", buildStandbyReplacement(buildPartition)}, 3, 0},
 		scenario{faultKind{nodePrefix + "drain-cut", buildDrain(buildPartition)}, 1, 0},
 		scenario{faultKind{nodePrefix + "drain-crash", buildDrain(buildOnOneNode(buildCrash()))}, 1, 0})
 	for _, kind := range faultKinds {
@@ -179,6 +181,8 @@ func (r *runner) buildEpisode(s scenario, rotation int) episode {
 	switch {
 	case s.name == "rolling":
 		result.writeLimit = rollingWriteLimit
+	case strings.HasPrefix(s.name, "standby"):
+		result.writeLimit = r.getWriteLimit(1)
 	case s.name == "voters-stutter":
 		result.writeLimit = r.getWriteLimit(len(sites))
 	case s.name == "none" || len(sites) > 0 && s.voterCount != allSites && s.voterCount <= 2:

@@ -43,6 +43,7 @@ func (s *simulation) runRandomDisasters() {
 		s.runCompetingRecoveries()
 		s.checkConvergence()
 	}
+	s.checkRolesReturn() // abandonEpoch needs the voters of the backups.
 	if s.servingBallots[0] != 0 && s.drawChance(0.9) {
 		s.abandonEpoch(backups)
 	}

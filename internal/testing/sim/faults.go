@@ -14,6 +14,7 @@ type faultState struct {
 	corruptedProcess *process
 	lossState
 	operatorState
+	standbyState
 	leasePeriodState
 }
 
@@ -129,7 +130,7 @@ var faultKinds = []faultKind{
 
 // injectFaults runs the fault phase.
 func (s *simulation) injectFaults() {
-	s.faultKinds = slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool { return !slices.Contains(s.faultNames, kind.name) })
+	s.faultKinds = slices.DeleteFunc(append(slices.Clone(faultKinds), silentVoterFault), func(kind faultKind) bool { return !slices.Contains(s.faultNames, kind.name) })
 	if s.hasFullDisks {
 		s.scheduleFullDisks()
 	}

@@ -16,7 +16,7 @@ func (s *simulation) createCluster() {
 	var nodes []topology.Node
 	for index, nodeCount := range s.siteNodeCounts {
 		name := fmt.Sprintf("site-%d", index+1)
-		sites = append(sites, topology.Site{Name: name, Region: name, IsVoter: index < s.voterSiteCount})
+		sites = append(sites, topology.Site{Name: name, Region: name, IsVoter: index < s.voterSiteCount, IsStandby: slices.Contains(s.standbyIndexes, index)})
 		for range nodeCount {
 			nodes = append(nodes, s.createNode(name))
 		}
@@ -49,11 +49,14 @@ func (s *simulation) createNode(site string) topology.Node {
 
 // configureCluster adopts a configuration with the initial placement of sites and nodes.
 func (s *simulation) configureCluster(sites []topology.Site, nodes []topology.Node) {
+	topology.EndObsoleteReplacements(sites)
 	next, err := topology.NewCluster(s.rangeCount, s.copiesPerSite, sites, nodes)
 	s.requireNoError(err)
 	if s.cluster != nil {
-		next.Version, next.LastNodeID = s.cluster.Version+1, s.cluster.GetNextNodeID()-1
+		next.Version, next.Timestamp, next.LastNodeID = s.cluster.Version+1, s.cluster.Timestamp, s.cluster.GetNextNodeID()-1
 	}
+	next, err = topology.Decode(next.Encode()) // The digest covers LastNodeID.
+	s.requireNoError(err)
 	if s.startsAtVersion8 {
 		next = next.WithClusterVersion(max(topology.ClusterVersion8, s.recordedSettings.ClusterVersion))
 	}

@@ -229,6 +229,7 @@ var mutations = []mutation{
 	{"r8-empty-voter-knows-voter-set", "cluster/forcedrecovery/plan.go", "if s.mayLackVoterChange() {", "if false {"},
 	{"r8-lossless-without-log-quorum", "cluster/forcedrecovery/coordinator.go", "c.Mode == ResumeIfLossless && plan.AssumesNoRestore", "false"},
 	{"r8-silent-nodes-not-named", "cluster/forcedrecovery/coordinator.go", "len(plan.UnconfirmedNodes) > 0", "false"},
+	{"r8-standbys-may-be-absent", "cluster/forcedrecovery/plan.go", "s.listSilentNodes(s.kept), s.listMissingCandidates()", "s.listSilentNodes(s.kept)"},
 	{"r8-kept-node-ignored", "cluster/forcedrecovery/history.go", "range s.kept {", "range s.kept[:0] {"},
 	{"r8-single-voter-serves", "engine/replica/recovery_resumption.go", "Voters: r.epochs.acceptedFence.Voters,", "Voters: []topology.NodeID{e.self.id},"},
 	{"r8-minority-begins-epoch", "cluster/forcedrecovery/coordinator.go", "2*len(plan.listAcceptors()) <= len(plan.Voters) ||", ""},
@@ -281,6 +282,8 @@ var mutations = []mutation{
 	{"r12-fenced-site-counts", "engine/replica/lease_site.go", " && holder.flags&message.IsFencedFlag == 0", ""},
 	{"r12-lease-survives-suspend", "engine/replica/lease_site.go", "case hasResumed || ", "case "},
 	{"r12-site-without-grants-ignored", "engine/replica/lease_site.go", "if confirmedAt == 0 ||", "if e.clock.now.Sub(sentAt) > e.timing.GetMaxRoundTrip() ||"},
+	{"r12-new-voter-needs-departed-voters", "engine/replica/lease_site.go", "r.hasConfirmersFor(r.getVoters())", "false"},
+	{"r12-standbys-not-fenced", "cluster/topology/site_lease.go", "range l.CandidateSites {", "range l.CandidateSites[:0] {"},
 	{"r12-no-wait-for-lease", "cluster/forcedrecovery/site_lease.go", "if rangeCount == 0 {", "if true {"},
 	{"r12-destroyed-sites-forgotten", "cluster/topology/destroyed.go", "c.GetLayoutWithDestroyedNodes()", "c.BuildSiteLayout()"},
 

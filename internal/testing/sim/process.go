@@ -131,6 +131,7 @@ func (s *simulation) startNode(n *node) {
 	p.engine, n.disk.isRolledBack, n.disk.isCopy = &engineSet{engines, p.cluster}, false, false
 	s.requireNoError(err)
 	p.setTimer(s.drawDuration(0, time.Millisecond))
+	p.superviseVoters(nil)
 }
 
 // processRandom can clear the high half of the first number, which is the process ID.

@@ -45,6 +45,7 @@ type settings struct {
 	faultPhase      time.Duration
 	faultNames      []string
 
+	standbySettings
 	clockSettings
 	// hasWrongClocks puts any number of wall clocks outside their bound, which only unscheduled writes tolerate.
 	hasWrongClocks bool
@@ -134,6 +135,7 @@ func drawSettings(seed uint64) settings {
 		chosen.faultNames, chosen.maxBatchBytes = append(chosen.faultNames[:random.IntN(2)], "reboot during election"), 1
 	}
 	chosen.drawClockSettings(seed)
+	chosen.drawStandbySettings(seed)
 	return chosen
 }
 

@@ -114,6 +114,17 @@ var siteLeaseScenarios = []scenario{
 		s.runFor(3 * s.leasePeriod)
 		s.requireContinuousService(6)
 	}},
+	// Only two sites have no voter of either set, so node 4 needs every voter.
+	{"log-of-new-voter-names-a-departed-voter", 3, 4, nil, func(s *simulation) {
+		s.dropMessages(nodeIDs{1}, nodeIDs{4}, transport.LeaseChannel) // The leader does not learn that it can add node 4.
+		s.assignVoterRoles(1, 4, 5)
+		s.runUntil(func() bool { return !slices.Contains(s.getNode(1).process.engine.ListCopies()[0].VoterSets[0], 2) })
+		s.runFor(s.leasePeriod / 10)
+		s.crashNodes(2)
+		s.runFor(3 * s.leasePeriod)
+		s.healLinks()
+		s.waitForVoters(1, 4, 5)
+	}},
 }
 
 // An assumption of docs/guarantees.md: with the original configuration at node 6, the nodes 1, 2, 4, 5 and 6 get the same
@@ -254,6 +265,7 @@ func TestSiteLeaseSeeds(t *testing.T) {
 		random, chosen, script := rand.New(rand.NewPCG(seed, 12)), drawSettings(seed), (*simulation).runRandomFaults
 		if seed%2 == 0 {
 			chosen, script = drawDisasterSettings(seed), (*simulation).runRandomFalseDestruction
+			chosen.standbySettings = standbySettings{} // The expected refusals are those of fixed voters.
 		}
 		chosen.voterSiteCount = max(chosen.voterSiteCount, 3)
 		for siteCount := 2*chosen.voterSiteCount + 1 + random.IntN(2); len(chosen.siteNodeCounts) < siteCount; {

@@ -48,9 +48,13 @@ type timingRun struct {
 	lastFaultAt   time.Duration
 }
 
+// sortVotersFirst returns sites in the order of the simulated nodes.
+func sortVotersFirst(sites []topology.Site) []topology.Site {
+	return slices.SortedStableFunc(slices.Values(sites), func(a, b topology.Site) int { return strings.Compare(fmt.Sprint(b.IsVoter), fmt.Sprint(a.IsVoter)) })
+}
+
 func getTimingSettings(network *wan.Topology) settings {
-	sites := slices.Clone(network.Sites)
-	slices.SortStableFunc(sites, func(a, b topology.Site) int { return strings.Compare(fmt.Sprint(b.IsVoter), fmt.Sprint(a.IsVoter)) })
+	sites := sortVotersFirst(network.Sites)
 	chosen := getScenarioSettings(5, len(sites)-5)
 	chosen.rangeCount, chosen.visibility.Mode, chosen.checkpointInterval = timingRangeCount, replica.ScheduleAll, 2*time.Second
 	chosen.clockBound, chosen.diskLatency, chosen.jitter = time.Millisecond, 2*time.Millisecond, time.Millisecond
