@@ -8,8 +8,8 @@ import (
 // maxCacheSize bounds the sum of estimateMemory over a Cache.
 const maxCacheSize = 32 << 20
 
-// estimateMemory returns an upper bound in bytes. Like the cost of Compile, it grows with tokens and source bytes.
-func (s *Script) estimateMemory() int { return 1024 + 8*s.CompileStepCount + len(s.Source) }
+// estimateMemory is in bytes. Like the cost of Compile, the memory grows with tokens and source bytes.
+func (s *Script) estimateMemory() int { return 1024 + 4*s.CompileStepCount + len(s.Source) }
 
 // Cache holds compiled scripts, and evicts by the second-chance algorithm. The zero Cache is empty. Its methods are
 // safe for concurrent use.

@@ -12,7 +12,7 @@ import (
 
 const (
 	maxTokenCount  = 10_000 // Bounds the time of a compilation.
-	tokenStepCount = 20
+	tokenStepCount = 40
 	maxSyntaxDepth = 400
 	// As in Lua 5.1.
 	maxLocalCount, maxUpvalueCount = 200, 60
