@@ -40,6 +40,7 @@ func waitForStatusText(t *testing.T, cluster *devcluster.Cluster, pattern string
 }
 
 func TestSourcesThatAreWrongFromTheStart(t *testing.T) {
+	t.Parallel()
 	cluster, ctx := startClockCluster(t), t.Context()
 	correct := connectToNode(t, cluster, "b-0")
 	tokens := []string{"token:0", "token:1", "token:2", "token:3"} // One in each range.

@@ -103,6 +103,7 @@ func runDistantWriteScript(t *testing.T, script func(*simulation)) {
 
 // SET NX GET of an existing key has the entry of a logged read: a reply, and no writes.
 func TestSmallRepliesAreNotRefusedBesideAnOverloadOfExpires(t *testing.T) {
+	t.Parallel()
 	const bytesPerSecond, roundCount = 6_000_000, 40
 	for _, overload := range []struct{ commandsPerRound, valueSize int }{{10, 100_000}, {300, 3000}} {
 		runLargeWriteScript(t, func(s *simulation) {

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -22,15 +23,16 @@ var detectionPattern = regexp.MustCompile(`(seed \d+|scenario [\w-]+): ([a-z-]+)
 
 // TestMutations builds this package once for each mutation, and logs the scenario or seed that detects it.
 func TestMutations(t *testing.T) {
+	cache := loadDetectorCache(t)
 	for _, next := range mutations {
 		t.Run(next.name, func(t *testing.T) {
 			t.Parallel()
 			mutantPath := buildMutant(t, next, ".")
-			for _, arguments := range [][]string{
+			for _, arguments := range slices.Concat(cache.listRuns(next.name), [][]string{
 				{"-test.run=^TestScenarios$", "-test.failfast"},
 				{"-test.run=^TestScenarios$"}, // The first failure may be that of a precondition.
 				{"-test.run=^TestSeeds$", "-test.failfast", "-seed-count=" + strconv.Itoa(*mutationSeedCount)},
-			} {
+			}) {
 				command := exec.CommandContext(t.Context(), mutantPath, arguments...)
 				command.Env = append(os.Environ(), "GOMAXPROCS=1")
 				output, _ := command.CombinedOutput() // A detection makes it fail.
@@ -38,6 +40,7 @@ func TestMutations(t *testing.T) {
 					// A script that takes another course proves nothing about the rule.
 					if detection[2] != "precondition" {
 						t.Logf("%s is detected by %s as %s", next.name, detection[1], detection[2])
+						cache.setDetector(next.name, detection[1])
 						return
 					}
 				}
