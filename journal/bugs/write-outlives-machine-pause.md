@@ -37,6 +37,8 @@ its timeout to the receiver's sample. The options for a write that has no such p
 | Refuse it | Needs no wall time, but refuses the first writes after each start of a node. Not built |
 | Limit the deadline by the receiver's wall time | Chosen. Lease replies of `b1d367f` already have that time, so no format changes. Unlike the attempt that failed seed 48, it affects only writes that precede a first sample, so a wrong clock cannot refuse later ones |
 
+A copy that was resent while such a peer's reply was pending first got a deadline in the past. That refused up to 7 of 8 writes just after a voter's start. The copy now waits for the reply.
+
 **The assumption, with its proof.** Take a node that hears only from processes that it first sampled after a write arrived. In one execution it was not paused, and their clocks are right. In the other it was
 paused for *d* just after the arrival, and their wall clocks are behind by *d*. Elapsed clocks have arbitrary origins, so every clock reading and message of these nodes is the same in both.
 A system that accepts the write in the first execution accepts it in the second.

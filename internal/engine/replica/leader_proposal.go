@@ -58,11 +58,16 @@ func (p *proposal) getMemorySize() int64 {
 	return int64(len(p.Payload)) + p.recordBytes + rangelog.EntryOverhead
 }
 
-func (r *replica) sendProposal(target *peer, p *proposal) {
+// sendProposal omits a copy whose deadline cannot be converted yet. The leader would refuse it as overdue, and let the origin's next write overtake it.
+func (r *replica) sendProposal(target *peer, p *proposal) (isSent bool) {
+	if p.acceptDeadline != 0 && r.engine.checkForPause(target, p.timeoutStart) == pauseCheckPending {
+		return false
+	}
 	outbox := r.engine.getProposalOutbox(target)
 	p.Age = r.engine.clock.now.Sub(p.startedAt) + target.roundTrip.GetEstimate()/2
 	p.Deadline, p.SentAt = r.engine.encodeDeadline(target, p.acceptDeadline, p.timeoutStart), r.engine.clock.now
 	*outbox = p.AppendTo(*outbox, r.id)
+	return true
 }
 
 func (r *replica) receiveProposal(p *proposal) {

@@ -64,13 +64,13 @@ func (r *replica) sendWrite(index int) {
 	}
 	for subscriptionIndex := range r.voterSubscriptions {
 		if target := r.voterSubscriptions[subscriptionIndex].peer; target == r.writeTarget || r.writeTarget == nil && r.isCoveredBy(target) {
-			r.sendProposal(target, &p)
+			r.hasUnsentCopy = !r.sendProposal(target, &p) || r.hasUnsentCopy
 		}
 	}
 }
 
 func (r *replica) resendWrites() {
-	r.writeTarget = r.getWriteTarget()
+	r.writeTarget, r.hasUnsentCopy = r.getWriteTarget(), false
 	for index := range r.writes {
 		r.sendWrite(index)
 	}
@@ -99,7 +99,8 @@ func (e *Engine) getResendTimeout(target *peer) time.Duration {
 func (r *replica) resendWritesIfDue() {
 	e := r.engine
 	isOverdue := len(r.writes) > 0 && e.clock.now.Sub(r.writes[0].sentAt) > max(e.getResendTimeout(r.writeTarget), 3*e.getProposalDelay(r.writeTarget))
-	if r.getWriteTarget() != r.writeTarget || isOverdue && !r.mayHaveLargeWriteInTransit() {
+	isUnsent := r.hasUnsentCopy && (len(r.writes) == 0 || e.clock.now.Sub(r.writes[0].sentAt) >= maxFlushInterval)
+	if r.getWriteTarget() != r.writeTarget || isUnsent || isOverdue && !r.mayHaveLargeWriteInTransit() {
 		r.resendWrites()
 	}
 }

@@ -53,10 +53,12 @@ type replica struct {
 	follower              feedFollower
 
 	// Clients.
-	leaderHint      *peer
-	leaderTerm      uint64
-	writeTarget     *peer                      // Where the writes were last sent; nil for every voter.
-	writes          []*operation               // Sent from this node and not yet in the committed log, in sequence order.
+	leaderHint  *peer
+	leaderTerm  uint64
+	writeTarget *peer        // Where the writes were last sent; nil for every voter.
+	writes      []*operation // Sent from this node and not yet in the committed log, in sequence order.
+	// hasUnsentCopy is set if sendProposal has omitted a copy of one of writes.
+	hasUnsentCopy   bool
 	waiters         operationHeap[targetOrder] // Wait for the visible prefix to reach their target.
 	waitCause       waitCause                  // Of the waiters, as of the last change.
 	heldWrites      []*operation               // Wait for the writes on the previous path to end, which keeps their order.

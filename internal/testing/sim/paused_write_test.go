@@ -61,6 +61,24 @@ var pausedWriteScenarios = []scenario{
 	{"paused-leader-queues-overdue-write", 3, 1, useTwoScheduledSlots, writeInTransit{laterOrigin: 1, isQueued: true}.runScript},
 	{"paused-leader-outlasts-peers", 3, 1, useTwoScheduledSlots, writeInTransit{laterOrigin: 1, isQueued: true, restartedNodes: nodeIDs{2, 4}}.runScript},
 	{"paused-sole-voter-gets-overdue-write", 1, 2, useScheduledWrites, writeInTransit{laterOrigin: 1}.runScript},
+	{"pause-check-after-start-refuses-no-write", 3, 1, func(chosen *settings) {
+		useTwoScheduledSlots(chosen)
+		chosen.siteNodeCounts[2], chosen.rangeCount = 2, 2
+	}, func(s *simulation) {
+		// The voter samples its neighbor's clock before the writes arrive, and the leader's afterwards.
+		voter := s.cluster.GetHolders("site-3", s.slots[0].id.GetRange(s.rangeCount))[0]
+		neighbor := chooseValue[topology.NodeID](voter == 3, 4, 3)
+		s.crashNodes(voter)
+		s.addLinkFault(4*s.maxLatency, linkFault{lossChance: 1, isAffected: func(from, to *node, _ transport.Channel) bool { return from.id == voter && to.id != neighbor }})
+		s.startNodes(voter)
+		s.runFor(2 * s.maxLatency)
+		var writes []*operation
+		for range 8 {
+			writes = append(writes, s.startTemplate(neighbor, "SET key id"))
+			s.runFor(s.maxLatency)
+		}
+		s.requireSuccess(writes...)
+	}},
 	{"paused-write-is-not-forwarded", 3, 1, useNeighborsAndScheduledWrites, pausedForward{silenceDuration: 100 * time.Millisecond}.runScript},
 	{"paused-write-reaches-only-holder", 3, 1, useNeighborsAndScheduledWrites, pausedForward{silenceDuration: time.Second, requestDelay: 5 * time.Second}.runScript},
 	{"paused-write-meets-late-clock", 3, 1, useNeighborsAndScheduledWrites, pausedForward{silenceDuration: 100 * time.Millisecond, holderOffset: -6 * time.Second}.runScript},
