@@ -29,7 +29,9 @@ type Command struct {
 	// idKey is empty without WithID.
 	idKey     string
 	retention time.Duration
-	err       error // Of an invalid parameter.
+	// scriptSource is set if arguments name a read-only script by its SHA.
+	scriptSource string
+	err          error // Of an invalid parameter.
 }
 
 // NewCommand returns any data command, with the arguments that it has in Redis. PING, ECHO and INFO work too.
@@ -122,7 +124,7 @@ func (c Command) getSize() (size int) {
 	for _, argument := range c.arguments {
 		size += headerSize + len(argument)
 	}
-	return size
+	return size + len(c.scriptSource)
 }
 
 func hashSlot(key string) topology.Slot { return topology.HashSlot([]byte(key)) }

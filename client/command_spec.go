@@ -48,6 +48,9 @@ func (c *Client) resolveCommand(ctx context.Context, command Command) (Command, 
 	if command.kind = spec.kind; name == "MSET" || name == "SET" && len(arguments) == 3 {
 		command.kind = kindPlainWrite
 	}
+	if command.isScript() {
+		return command.resolveScriptKeys(), nil
+	}
 	lastKey := min(spec.lastKey, len(arguments)-1)
 	if lastKey < 0 {
 		lastKey += len(arguments)

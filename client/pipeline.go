@@ -13,6 +13,8 @@ const (
 	// These keep a batch, with its ID keys, within the limits of a transaction.
 	maxBatchKeyCount = 256
 	maxBatchSize     = 512 << 10
+	// maxBatchScriptCount scripts share the step limit of a transaction.
+	maxBatchScriptCount = 32
 	// maxConcurrentGroupCount carries 16,000 writes a second at a latency of 500 ms.
 	maxConcurrentGroupCount = 8192
 )
@@ -81,11 +83,16 @@ func (p *pipeline) runInOrder(ctx context.Context, indexes []int) {
 
 // selectBatch returns the commands of a prefix of indexes that is not empty.
 func (p *pipeline) selectBatch(indexes []int) (batch []Command) {
-	keyCount, size := 0, 0
+	keyCount, size, scriptCount := 0, 0, 0
 	for _, index := range indexes {
 		command := p.commands[index]
 		if keyCount, size = keyCount+len(command.keys), size+command.getSize(); len(batch) > 0 && (keyCount > maxBatchKeyCount || size > maxBatchSize) {
 			break
+		}
+		if command.isScript() {
+			if scriptCount++; scriptCount > maxBatchScriptCount {
+				break
+			}
 		}
 		batch = append(batch, command)
 	}

@@ -94,11 +94,14 @@ func (c *Client) runReads(ctx context.Context, slot topology.Slot, commands []Co
 		}
 		results[index] = convertReply(&call.decoded)
 	}
+	if repeated := includeMissingScripts(commands, results); repeated != nil {
+		return c.runReads(ctx, slot, repeated)
+	}
 	return results, nil
 }
 
 func (c *Client) runReadTransaction(ctx context.Context, commands []Command) ([]Result, error) {
-	results, err := c.runReads(ctx, commands[0].getSlot(), slices.Concat([]Command{NewCommand("MULTI")}, commands, []Command{NewCommand("EXEC")}))
+	results, err := c.runReads(ctx, commands[0].getSlot(), slices.Concat([]Command{NewCommand("MULTI")}, includeScriptSources(commands), []Command{NewCommand("EXEC")}))
 	if err != nil {
 		return nil, err
 	}

@@ -108,7 +108,7 @@ func (w *writeCall) AppendAttempt(buffer []byte, _ bool) ([]byte, routing.Encodi
 		if command.retention < w.retention {
 			encoding.ResendRule = routing.ResendNever
 		}
-		arguments := command.arguments
+		arguments := command.includeScriptSource().arguments
 		if command.idKey != "" {
 			arguments = append([]string{"ONCE", command.idKey, formatDuration(command.retention, time.Second)}, arguments...)
 		}

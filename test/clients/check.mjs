@@ -109,6 +109,11 @@ async function checkCommands() {
     assert.equal(await reader.client.get(freeze), "yes");
   }
 
+  for (const key of [`${prefix}:script:0`, `${prefix}:script:1`]) {
+    const keyArguments = process.argv[2] === "ioredis" ? [1, key] : [{ keys: [key] }];
+    assert.equal(await writer.client.eval("return redis.call('INCR', KEYS[1])", ...keyArguments), 1);
+  }
+
   if (process.argv[2] === "node-redis") await checkUnsplitDeletion(writer.client, [`${prefix}:first`, `${prefix}:second`]);
 
   const values = Array.from({ length: 100 }, (_, index) => String(index));

@@ -82,6 +82,16 @@ async def check_asyncio_watch_connection(key):
             assert await client.get(key) == "frozen", f"EXEC ran without its WATCH, with {loses_connection=}"
 
 
+def check_scripts():
+    increment, read_sha = writer.register_script("return redis.call('INCR', KEYS[1])"), reader.script_load("return redis.call('GET', KEYS[1])")
+    for key in (f"{prefix}:script:{index}" for index in range(4)):
+        assert increment(keys=[key]) == 1
+        assert reader.evalsha_ro(read_sha, 1, key) == "1"
+    with writer.lock(f"{prefix}:lock", timeout=60) as lock:
+        assert lock.extend(60)
+    assert not lock.locked()
+
+
 def check_commands():
     if not endpoint["isCluster"]:
         check_watch_connection(f"{prefix}:watched")
@@ -93,6 +103,7 @@ def check_commands():
     for _ in range(2):
         assert writer.execute_command("ONCE", f"{{{prefix}}}:purchase", 60, "INCREX", spent, "BYINT", 70, "UBOUND", 100) == [70, 70]
     assert reader.mget(freeze, spent, f"{{{prefix}}}:absent") == ["yes", "70", None]
+    check_scripts()
     pipeline = writer.pipeline(transaction=False)
     for index in range(100):
         pipeline.set(f"{prefix}{index}", index).get(f"{prefix}{index}")

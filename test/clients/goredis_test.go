@@ -47,6 +47,13 @@ func checkGoRedis(t *testing.T, target endpoint) {
 	require.NoError(t, reader.Get(ctx, freeze).Err(), "a part of a refused DEL has taken effect")
 	require.ErrorContains(t, writer.MSet(ctx, freeze, "no", "other", "no").Err(), "CROSSSLOT")
 
+	increment, read := redis.NewScript("return redis.call('INCR', KEYS[1])"), redis.NewScript("return redis.call('GET', KEYS[1])")
+	for index := range 4 {
+		keys := []string{fmt.Sprint(target.Prefix, ":script:", index)}
+		requireResult(t, "1")(increment.Run(ctx, writer, keys).Result())
+		requireResult(t, "1")(read.RunRO(ctx, reader, keys).Result())
+	}
+
 	pipeline := writer.Pipeline()
 	for index := range 100 {
 		pipeline.Set(ctx, fmt.Sprint(target.Prefix, index), index, 0)

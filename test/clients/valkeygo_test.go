@@ -46,6 +46,10 @@ func checkValkeyGo(t *testing.T, target endpoint) {
 	requireResult(t, "[70 70]")(writer.Do(ctx, builder.Arbitrary("INCREX").Keys(spent).Args("BYINT", "70", "UBOUND", "100").Build()).AsIntSlice())
 	requireResult(t, "[yes 70]")(reader.Do(ctx, builder.Mget().Key(freeze, spent).Build()).AsStrSlice())
 
+	scriptKeys := []string{target.Prefix + ":script"}
+	requireResult(t, "1")(valkey.NewLuaScript("return redis.call('INCR', KEYS[1])").Exec(ctx, writer, scriptKeys, nil).AsInt64())
+	requireResult(t, "1")(valkey.NewLuaScriptReadOnly("return redis.call('GET', KEYS[1])").Exec(ctx, reader, scriptKeys, nil).ToString())
+
 	var commands valkey.Commands
 	for index := range 100 {
 		key := fmt.Sprint(target.Prefix, index)

@@ -40,3 +40,6 @@ func (c *Cluster) RaiseClusterVersion(version ClusterVersion) *Cluster {
 // SupportsSettingsQuorums reports whether every node relays its confirmation of the settings to all its holders, and attests its own.
 // A node whose peers confirm its settings has their cluster version too.
 func (c *Cluster) SupportsSettingsQuorums() bool { return c.HasClusterVersion(ClusterVersion9) }
+
+// SupportsScripts reports whether every node can run EVAL.
+func (c *Cluster) SupportsScripts() bool { return c.HasClusterVersion(ClusterVersion9) }

@@ -37,6 +37,9 @@ func (e *Engine) RepeatLocalRead(request *command.Request) []byte {
 	if !isServed || request.WatchesExpiredKey(records) {
 		return nil
 	}
-	e.repeatedReadCount.Add(1)
-	return request.Evaluate(records, now).Reply
+	reply := request.EvaluateShortRead(records, now)
+	if reply != nil {
+		e.repeatedReadCount.Add(1)
+	}
+	return reply
 }

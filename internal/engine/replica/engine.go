@@ -130,6 +130,8 @@ type Engine struct {
 	site      string
 	logger    *slog.Logger
 
+	scripts scriptState
+
 	settings *settings.Settings
 	// maxTiming has the longest lease period that any node may have used (rule R11).
 	maxTiming policy.Timing

@@ -57,8 +57,8 @@ type expiryWait struct {
 }
 
 // evaluateRead returns the reply for the records of the visible prefix of v, or else what the read waits for.
-// It runs outside the engine.
-func (op *operation) evaluateRead(v *lease.View, records []storage.Record) ([]byte, *expiryWait) {
+// Unless allowsLongScripts is set, it returns neither for such a script. It runs outside the engine.
+func (op *operation) evaluateRead(v *lease.View, records []storage.Record, allowsLongScripts bool) ([]byte, *expiryWait) {
 	e, request := op.replica.engine, op.request
 	undecided, state := e.finishRecords(v, v.VisibleIndex, op.startedAt, request.Keys, records)
 	switch now := e.readExpiryTime(); {
@@ -70,7 +70,10 @@ func (op *operation) evaluateRead(v *lease.View, records []storage.Record) ([]by
 		return nil, &expiryWait{}
 	default:
 		now.Earliest = 0 // The expiration times are decided as of the start of the read.
-		return request.Evaluate(records, now).Reply, nil
+		if allowsLongScripts {
+			return request.Evaluate(records, now).Reply, nil
+		}
+		return request.EvaluateShortRead(records, now), nil
 	}
 }
 

@@ -298,7 +298,7 @@ func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time
 	e, request, records := v.replica.engine, p.request, v.getLatestRecords(p, batch)
 	position := v.getNextPosition(batch)
 	now, when := v.applySeals(p, records, e.scheduleWrite(v.leader, request, lead))
-	outcome, when := evaluateScheduled(request, records, now, when, position.Index)
+	outcome, when := e.evaluateScheduled(request, records, now, when, position.Index)
 	p.evaluationWork = outcome.Work
 	v.limitGrowth(request, records, &outcome, &when)
 	v.limitSpace(p, &outcome, &when)

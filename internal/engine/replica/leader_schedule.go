@@ -148,12 +148,15 @@ func (e *Engine) scheduleWrite(l *leader, request *command.Request, lead time.Du
 
 // evaluateScheduled evaluates request as of its scheduled time. It drops the schedule of a request that writes
 // nothing, but only if the outcome is the same now: deadlines and remaining times in it depend on the time.
-func evaluateScheduled(request *command.Request, records []storage.Record, now clock.Interval, when rangelog.Schedule, entryIndex uint64) (command.Outcome, rangelog.Schedule) {
+// A long script keeps its schedule, which spares the engine a second run.
+func (e *Engine) evaluateScheduled(request *command.Request, records []storage.Record, now clock.Interval, when rangelog.Schedule, entryIndex uint64) (command.Outcome, rangelog.Schedule) {
 	scheduledTime := now
 	scheduledTime.Latest = max(now.Latest, when.VisibleAt)
 	outcome := request.EvaluateEntry(records, scheduledTime, entryIndex)
-	if len(outcome.Writes) == 0 && when != (rangelog.Schedule{}) {
-		if immediate := request.EvaluateEntry(records, now, entryIndex); len(immediate.Writes) == 0 && bytes.Equal(immediate.Reply, outcome.Reply) {
+	e.scripts.recordEvaluation(request, outcome.ScriptCost)
+	if len(outcome.Writes) == 0 && when != (rangelog.Schedule{}) && outcome.IsShort() {
+		immediate := request.EvaluateEntry(records, now, entryIndex)
+		if e.scripts.recordEvaluation(request, immediate.ScriptCost); len(immediate.Writes) == 0 && bytes.Equal(immediate.Reply, outcome.Reply) {
 			return outcome, rangelog.Schedule{}
 		}
 	}

@@ -30,7 +30,7 @@ func TestRequestWithoutWritesKeepsItsScheduleIfTheTimeMatters(t *testing.T) {
 		}
 		request, err := command.ParseTransaction(2, nil, commands)
 		require.NoError(t, err)
-		outcome, actual := evaluateScheduled(request, records, now, when, 1)
+		outcome, actual := new(Engine).evaluateScheduled(request, records, now, when, 1)
 		require.Empty(t, outcome.Writes, lines)
 		require.Equal(t, expected, actual, lines)
 	}

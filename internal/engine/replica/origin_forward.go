@@ -167,6 +167,7 @@ func (e *Engine) decodeRequest(d *message.Decoder, payload []byte, priority uint
 		d.RejectRecord()
 	} else {
 		decodePriority(priority, request)
+		request.Scripts = &e.scripts.cache
 	}
 	return request
 }

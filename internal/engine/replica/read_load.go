@@ -91,9 +91,11 @@ func (l *recordLoad) getKeys() (*replica, [][]byte) { return l.replica, l.keys }
 type readLoad struct {
 	op         *operation
 	generation uint64
-	// reply is nil if there is no readable copy, or if expiryWait is set.
+	// reply is nil if there is no readable copy, or if expiryWait or needsLongRun is set.
 	reply      []byte
 	expiryWait *expiryWait
+	// needsLongRun marks a script that needs queueLongRead, which sets isLongRun instead.
+	needsLongRun, isLongRun bool
 }
 
 // loadRead answers a read from the visible prefix. Entries that arrived after the read do not delay it.
@@ -184,7 +186,8 @@ func (l *readLoad) readStore(maxSize int, shouldAwaitRepair func() bool) (size i
 		if l.op.request.GetReferencedValueSize(records)-command.MaxValueSize > maxSize {
 			return 0, true
 		}
-		l.reply, l.expiryWait = l.op.evaluateRead(v, records)
+		l.reply, l.expiryWait = l.op.evaluateRead(v, records, l.isLongRun)
+		l.needsLongRun = l.reply == nil && l.expiryWait == nil
 	}
 	return len(l.reply), isTooLarge
 }
@@ -196,6 +199,8 @@ func (l *readLoad) finishLoad() {
 	op.replica.engine.origin.timeouts.removeOperation(op)
 	switch {
 	case op.done == nil:
+	case l.needsLongRun:
+		op.replica.engine.queueLongRead(l)
 	case reply == nil && l.expiryWait == nil || op.replica.generation != l.generation:
 		op.forwardOrRefuse()
 	case l.expiryWait != nil:

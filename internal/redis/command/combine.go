@@ -16,8 +16,9 @@ func CanCombine(first, second *Request) bool {
 	return first.isQueueable() && second.isQueueable() && first.Slot == second.Slot && first.protocol == second.protocol && first.User == second.User
 }
 
+// isQueueable is false for a script, because the scripts of a transaction share one step limit.
 func (r *Request) isQueueable() bool {
-	return r.kind == kindSingle && r.operations[0].spec.Flags&FlagTransaction == 0
+	return r.kind == kindSingle && r.operations[0].spec.Flags&(FlagTransaction|FlagScript) == 0
 }
 
 // CanCombineReads reports whether requests, which is not empty, are reads whose combined reply fits in any case.

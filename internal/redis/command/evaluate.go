@@ -17,6 +17,7 @@ type Outcome struct {
 	Writes []storage.Write
 	// Work is the CPU time that the sizes of the request and of its reply do not bound, in copied bytes.
 	Work int
+	ScriptCost
 	rangelog.ExpirationEffects
 }
 
@@ -61,6 +62,13 @@ type evaluation struct {
 	states     []keyState
 	reply      []byte
 	work       int // See maxWork.
+
+	request    *Request // Nil for a script that a connection runs on its own records.
+	scriptCost ScriptCost
+	// scriptExpiryKeyIndexes lists the keys for which a script has given a relative expiration time.
+	scriptExpiryKeyIndexes []int
+	// If isShort is set, a script that exceeds MaxShortScriptStepCount or is not compiled sets isIncomplete, which invalidates reply.
+	isShort, isIncomplete bool
 }
 
 // Evaluate returns the outcome of the request, given records[i] for Keys[i]. It modifies neither.
@@ -74,13 +82,23 @@ func (r *Request) Evaluate(records []storage.Record, now clock.Interval) Outcome
 // EvaluateEntry is Evaluate for a request that becomes the log entry at entryIndex. WATCH reports entryIndex for
 // an absent key, which includes a key that the entry itself deletes as expired.
 func (r *Request) EvaluateEntry(records []storage.Record, now clock.Interval, entryIndex uint64) Outcome {
-	e := evaluation{entryIndex: entryIndex, protocol: r.protocol, now: now, states: make([]keyState, len(r.Keys))}
+	e := evaluation{entryIndex: entryIndex, now: now}
 	outcome := e.evaluateRequest(r, records)
-	outcome.Work = e.work
+	outcome.Work, outcome.ScriptCost = e.work, e.scriptCost
 	return outcome
 }
 
+// EvaluateShortRead returns the reply of Evaluate for a read, or nil if its scripts take longer than other commands.
+func (r *Request) EvaluateShortRead(records []storage.Record, now clock.Interval) []byte {
+	e := evaluation{now: now, isShort: true}
+	if outcome := e.evaluateRequest(r, records); !e.isIncomplete {
+		return outcome.Reply
+	}
+	return nil
+}
+
 func (e *evaluation) evaluateRequest(r *Request, records []storage.Record) Outcome {
+	e.request, e.protocol, e.states = r, r.protocol, make([]keyState, len(r.Keys))
 	if !r.IsBlind {
 		if GetValueSize(records) > MaxReplySize {
 			return Outcome{Reply: AppendError(nil, errValuesTooLarge)}
@@ -167,6 +185,21 @@ func (e *evaluation) collectWrites(keys [][]byte) (outcome Outcome, size int) {
 	}
 	outcome.PassedExpirations = e.listPassedExpirations()
 	return outcome, size
+}
+
+// createSavepoint returns the states of the operation's keys, for restoreSavepoint.
+func (e *evaluation) createSavepoint(o *operation) []keyState {
+	savepoint := make([]keyState, len(o.keyIndexes))
+	for index, keyIndex := range o.keyIndexes {
+		savepoint[index] = e.states[keyIndex]
+	}
+	return savepoint
+}
+
+func (e *evaluation) restoreSavepoint(o *operation, savepoint []keyState) {
+	for index, keyIndex := range o.keyIndexes {
+		e.states[keyIndex] = savepoint[index]
+	}
 }
 
 // getRecord returns the record of the operation's first key.

@@ -32,21 +32,22 @@ func (e *evaluation) findRenewedExpiration(records []storage.Record) (earliest i
 }
 
 func (e *evaluation) hasRelativeExpiration(r *Request, records []storage.Record) bool {
+	hasNewExpiration := func(keyIndex int) bool {
+		expiresAt := e.states[keyIndex].ExpiresAt
+		return expiresAt != 0 && (r.IsBlind || expiresAt != records[keyIndex].ExpiresAt)
+	}
 	for index := range r.operations {
-		if o := &r.operations[index]; o.expiry.kind == expiryRelative {
-			keyIndex := o.keyIndexes[0]
-			if expiresAt := e.states[keyIndex].ExpiresAt; expiresAt != 0 && (r.IsBlind || expiresAt != records[keyIndex].ExpiresAt) {
-				return true
-			}
+		if o := &r.operations[index]; o.expiry.kind == expiryRelative && hasNewExpiration(o.keyIndexes[0]) {
+			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(e.scriptExpiryKeyIndexes, hasNewExpiration)
 }
 
 // HasRelativeExpiry reports whether the request may give a key, other than an id-key of ONCE, a relative expiration time.
 func (r *Request) HasRelativeExpiry() bool {
 	for index := range r.operations {
-		if r.operations[index].expiry.kind == expiryRelative {
+		if o := &r.operations[index]; o.expiry.kind == expiryRelative || o.spec.Flags&(FlagScript|FlagWrite) == FlagScript|FlagWrite {
 			return true
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -57,6 +56,9 @@ func parseOnce(once *Spec, arguments [][]byte, isFromClient bool) (retentionMill
 	spec, err := resolveCommand(nested, isFromClient)
 	if err != nil {
 		return 0, err
+	}
+	if spec.FirstKey == 0 {
+		return 0, Error("ERR the script of ONCE has no keys, so it cannot write")
 	}
 	for index, end := spec.GetKeyBounds(nested); index < end; index += spec.KeyStep {
 		if bytes.Equal(nested[index], arguments[1]) {
@@ -140,7 +142,7 @@ func (e *evaluation) evaluateOnce(o *operation) error {
 	case !isSameCommand || state.Encoding != storage.PlainString:
 		return errOnceMismatch
 	}
-	extended, isValid := appendStoredReply(e.reply, e.protocol, reply)
+	extended, isValid := appendStoredReply(e.reply, e.protocol, reply, o.spec.Flags&FlagScript != 0)
 	if !isValid {
 		return errOnceMismatch
 	}
@@ -158,59 +160,61 @@ func (e *evaluation) storeOnceReply(o *operation) error {
 	if err := e.checkEncodings(o); err != nil && !errors.Is(err, errWrongType) { // A later release may support the encoding.
 		return err
 	}
-	// Only a command on one key has a value in its reply.
-	previous, nested := e.states[o.keyIndexes[0]], *e
-	nested.protocol, nested.reply = 2, slices.Clip(o.once.recordHeader)
-	if err := nested.runCommand(o); err != nil {
-		nested.reply = AppendError(nested.reply, err)
+	savepoint, protocolVersion, reply := e.createSavepoint(o), e.protocol, e.reply
+	e.protocol, e.reply = 2, slices.Clip(o.once.recordHeader)
+	if err := e.runCommand(o); err != nil {
+		e.reply = AppendError(e.reply, err)
 	}
-	e.work = nested.work
-	if len(nested.reply) > MaxValueSize {
-		e.states[o.keyIndexes[0]] = previous
-		return protocol.NewLimitError("size of the reply record of ONCE", len(nested.reply), MaxValueSize)
+	record := e.reply
+	if e.protocol, e.reply = protocolVersion, reply; len(record) > MaxValueSize {
+		e.restoreSavepoint(o, savepoint)
+		return protocol.NewLimitError("size of the reply record of ONCE", len(record), MaxValueSize)
 	}
-	e.setValue(o.once.keyIndex, nested.reply, expiresAt)
+	e.setValue(o.once.keyIndex, record, expiresAt)
 	return nil
 }
 
 // appendStoredReply appends stored in protocolVersion, if it is exactly one RESP2 reply of a write. A client can store
 // any bytes in an id-key, and they must not break the framing of another client's replies.
-func appendStoredReply(reply []byte, protocolVersion int, stored []byte) (_ []byte, isValid bool) {
-	elementCount := int64(1)
-	if line, rest, _ := bytes.Cut(stored, []byte("\r\n")); bytes.HasPrefix(line, []byte("*")) {
-		if elementCount, _ = ParseInteger(line[1:]); elementCount < 1 {
-			return nil, false
-		}
-		reply, stored = AppendArrayHeader(reply, int(elementCount)), rest
+func appendStoredReply(reply []byte, protocolVersion int, stored []byte, isScript bool) (_ []byte, isValid bool) {
+	if outcome := protocol.ClassifyReply(stored); outcome != protocol.Succeeded && outcome != protocol.Rejected {
+		return nil, false
 	}
-	for range elementCount {
-		size := measureStoredElement(stored)
-		switch string(stored[:size]) {
-		case "":
+	for remainingCount, isFirst := 1, true; remainingCount > 0; isFirst = false {
+		size, elementCount := measureStoredElement(stored)
+		switch element := stored[:size]; {
+		case size == 0, !isScript && !isPlainWriteElement(element) && (!isFirst || elementCount == 0):
 			return nil, false
-		case "$-1\r\n":
+		case string(element) == "$-1\r\n":
 			reply = AppendNull(reply, protocolVersion)
 		default:
-			reply = append(reply, stored[:size]...)
+			reply = append(reply, element...)
 		}
-		stored = stored[size:]
+		stored, remainingCount = stored[size:], remainingCount+elementCount-1
 	}
 	return reply, len(stored) == 0
 }
 
-// measureStoredElement returns the size of the write's reply, other than an array, that stored starts with, or else zero.
-func measureStoredElement(stored []byte) int {
+// measureStoredElement returns the size of the RESP2 scalar or array header that stored starts with, or else zero.
+func measureStoredElement(stored []byte) (size, elementCount int) {
 	line, rest, isTerminated := bytes.Cut(stored, []byte("\r\n"))
-	if !isTerminated || len(line) == 0 || bytes.ContainsAny(line, "\r\n") {
-		return 0
+	if size = len(line) + 2; !isTerminated || len(line) == 0 || size > protocol.MaxLineLength || bytes.ContainsAny(line, "\r\n") {
+		return 0, 0
 	}
 	number, err := ParseInteger(line[1:])
-	switch text := string(line); {
-	case text == "+OK", text == "$-1", strings.HasPrefix(text, "-ERR "), strings.HasPrefix(text, "-WRONGTYPE "), line[0] == ':' && err == nil:
-		return len(line) + 2
-	case line[0] == '$' && err == nil && uint64(number) <= uint64(len(rest)) && bytes.HasPrefix(rest[number:], []byte("\r\n")):
-		return len(line) + int(number) + 4
+	switch isLength := err == nil && uint64(number) <= uint64(len(rest)); {
+	case line[0] == '+', line[0] == '-', string(line) == "$-1", line[0] == ':' && err == nil:
+		return size, 0
+	case line[0] == '$' && isLength && bytes.HasPrefix(rest[number:], []byte("\r\n")):
+		return size + int(number) + 2, 0
+	case line[0] == '*' && isLength:
+		return size, int(number)
 	default:
-		return 0
+		return 0, 0
 	}
+}
+
+// isPlainWriteElement reports whether a write other than a script can have the scalar element in its reply.
+func isPlainWriteElement(element []byte) bool {
+	return slices.ContainsFunc([]string{"$", ":", "+OK\r", "-ERR ", "-WRONGTYPE "}, func(prefix string) bool { return bytes.HasPrefix(element, []byte(prefix)) })
 }

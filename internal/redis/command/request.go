@@ -10,6 +10,7 @@ import (
 	"github.com/leasekv/leasekv/internal/base/wire"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/redis/script"
 )
 
 // Limits of one request. Sizes are in bytes.
@@ -44,6 +45,8 @@ type Request struct {
 	IsBlind bool
 	// NeedsVersion9 is set if one of the commands has FlagVersion9.
 	NeedsVersion9 bool
+	// HasScript is set if one of the commands has FlagScript.
+	HasScript bool
 
 	// User is the name of the client's user, or empty. Only AppendWithUser encodes it.
 	User string
@@ -59,6 +62,10 @@ type Request struct {
 	ClockBound clock.Instant
 	// QueueObserver, if not nil, lets the client's connection apply backpressure. It is not a part of the wire form.
 	QueueObserver QueueObserver
+	// Scripts, if not nil, spares the evaluation a compilation of each script. It is not a part of the wire form.
+	Scripts *script.Cache
+	// readOnlyKeyIndexes lists in ascending order the Keys that scripts must not write. Only AppendWithUser encodes it.
+	readOnlyKeyIndexes []uint64
 
 	// encoded is the wire form. Keys and all arguments alias it.
 	encoded    []byte
@@ -207,6 +214,7 @@ func Decode(data []byte) (*Request, error) {
 			request.IsReadOnly = false
 		}
 		request.NeedsVersion9 = request.NeedsVersion9 || request.operations[index].spec.Flags&FlagVersion9 != 0
+		request.HasScript = request.HasScript || request.operations[index].spec.Flags&FlagScript != 0
 	}
 	return request, nil
 }
@@ -216,6 +224,9 @@ type requestBuilder struct {
 	// keyIndexes is built once the request has a second key argument.
 	keyIndexes    map[string]int
 	argumentCount int
+	// scriptSources are distinct, and have scriptSize bytes.
+	scriptSources [][]byte
+	scriptSize    int
 }
 
 func (b *requestBuilder) readBody(reader *wire.Reader) error {
@@ -267,8 +278,11 @@ func (b *requestBuilder) addOperation(arguments [][]byte) error {
 		err = fmt.Errorf("ERR '%s' is not in its wire form: %w", spec.Name, wire.ErrMalformed)
 	case isTransaction:
 		err = spec.CheckQueueable()
-	case spec.FirstKey == 0:
+	case spec.FirstKey == 0 && spec.Flags&FlagScript == 0:
 		err = fmt.Errorf("ERR '%s' is not a data command", spec.Name)
+	}
+	if err == nil && spec.Flags&FlagScript != 0 {
+		err = b.addScriptSource(arguments[scriptSourceIndex])
 	}
 	if err != nil {
 		return err

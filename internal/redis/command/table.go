@@ -28,6 +28,12 @@ const (
 	FlagNested
 	// FlagVersion9 marks a command that nodes of wire version 8 cannot decode.
 	FlagVersion9
+	// FlagScript marks a command that runs a script. An argument gives the number of its keys, so it has no LastKey.
+	FlagScript
+	// flagScriptSHA marks a script command that has the script's SHA in place of its source.
+	flagScriptSHA
+	// flagReadOnlyScript marks a script command whose script must not write.
+	flagReadOnlyScript
 	// flagRewrite marks a command that copies the whole value in order to change a part of it.
 	flagRewrite
 	// flagHash marks a command on hashes. Any other is on strings.
@@ -40,6 +46,8 @@ const (
 	hashReadFlags        = FlagRead | FlagVersion9 | flagHash
 	hashUpdateFlags      = FlagWrite | FlagVersion9 | flagHash | flagRewrite
 	hashReplacementFlags = FlagWrite | FlagVersion9 | flagHash | flagAnyType
+	scriptWriteFlags     = FlagWrite | FlagVersion9 | FlagScript | flagAnyType
+	scriptReadFlags      = FlagRead | FlagVersion9 | FlagScript | flagAnyType | flagReadOnlyScript
 )
 
 // readFunction appends the reply to arguments, which start with the command's name, given one record per key argument.
@@ -92,6 +100,7 @@ var specs = []*Spec{
 	{"getdel", 2, FlagWrite | flagDelete, 1, 1, 1, nil, nil, evaluateGetAndDelete},
 	{"delifeq", 3, FlagWrite | flagDelete, 1, 1, 1, parseDeleteIfEqual, nil, evaluateDelete},
 	{"delex", -2, FlagWrite | flagDelete | flagAnyType, 1, 1, 1, parseConditionalDelete, nil, evaluateDelete},
+	{"rename", 3, FlagWrite | FlagVersion9 | flagAnyType, 1, 2, 1, nil, nil, evaluateRename},
 
 	{"incr", 2, FlagWrite, 1, 1, 1, newIncrementParser(1), nil, evaluateIncrement},
 	{"decr", 2, FlagWrite, 1, 1, 1, newIncrementParser(-1), nil, evaluateIncrement},
@@ -127,6 +136,11 @@ var specs = []*Spec{
 	{"sethash", -3, hashReplacementFlags, 1, 1, 1, newEncodedHashParser(parseSet, 2), nil, evaluateSet},
 	{"hsetifunchanged", 6, hashReplacementFlags, 1, 1, 1, newEncodedHashParser(parseSetIfUnchanged, unchangedValueIndex), nil, evaluateSetIfUnchanged},
 
+	{"eval", -3, scriptWriteFlags, firstScriptKeyIndex, 0, 1, nil, nil, evaluateScript},
+	{"evalsha", -3, scriptWriteFlags | flagScriptSHA, firstScriptKeyIndex, 0, 1, rejectUnknownScript, nil, evaluateScript},
+	{"eval_ro", -3, scriptReadFlags, firstScriptKeyIndex, 0, 1, nil, nil, evaluateScript},
+	{"evalsha_ro", -3, scriptReadFlags | flagScriptSHA, firstScriptKeyIndex, 0, 1, rejectUnknownScript, nil, evaluateScript},
+
 	{Name: "once", Arity: -4, Flags: FlagWrite | FlagNested, FirstKey: 1, LastKey: 1, KeyStep: 1},
 
 	// The reply of a WATCH request is for ParseWatchReply. The server replaces it with OK.
@@ -138,6 +152,8 @@ var specs = []*Spec{
 
 	{Name: "ping", Arity: -1, evaluate: evaluateEcho},
 	{Name: "echo", Arity: 2, evaluate: evaluateEcho},
+	{Name: "time", Arity: 1, Flags: FlagVersion9, evaluate: evaluateTime},
+	{Name: "script", Arity: -2},
 	{Name: "scan", Arity: -2, Flags: FlagRead},
 	{Name: "dbsize", Arity: 1, Flags: FlagRead},
 	{Name: "auth", Arity: -2, Flags: FlagNoAuth},
@@ -207,26 +223,11 @@ func resolveCommand(arguments [][]byte, isFromClient bool) (*Spec, error) {
 	if spec == nil {
 		return nil, newUnknownCommandError(arguments)
 	}
-	if spec.Name == "memory" {
-		if err := checkMemorySubcommand(arguments); err != nil {
-			return nil, err
-		}
+	if err := spec.checkArguments(arguments, isFromClient); err != nil {
+		return nil, err
 	}
-	if !MatchesArity(spec.Arity, len(arguments)) {
-		return nil, NewArityError(spec.Name)
-	}
-	for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
-		if err := checkKey(arguments[index]); err != nil {
-			return nil, err
-		}
-		if isFromClient && string(arguments[index]) == MembershipKey {
-			return nil, Error("ERR the key is reserved for the cluster's membership")
-		}
-	}
-	for _, argument := range arguments {
-		if len(argument) > MaxValueSize {
-			return nil, protocol.NewLimitError("value size", len(argument), MaxValueSize)
-		}
+	if spec.Flags&FlagScript != 0 {
+		return resolveScriptSpec(spec, arguments)
 	}
 	if spec.Flags&FlagNested != 0 {
 		if _, err := parseOnce(spec, arguments, isFromClient); err != nil {
@@ -234,6 +235,31 @@ func resolveCommand(arguments [][]byte, isFromClient bool) (*Spec, error) {
 		}
 	}
 	return spec, nil
+}
+
+func (s *Spec) checkArguments(arguments [][]byte, isFromClient bool) error {
+	if s.Name == "memory" {
+		if err := checkMemorySubcommand(arguments); err != nil {
+			return err
+		}
+	}
+	if !MatchesArity(s.Arity, len(arguments)) {
+		return NewArityError(s.Name)
+	}
+	for index, end := s.GetKeyBounds(arguments); index < end; index += s.KeyStep {
+		if err := checkKey(arguments[index]); err != nil {
+			return err
+		}
+		if isFromClient && string(arguments[index]) == MembershipKey {
+			return Error("ERR the key is reserved for the cluster's membership")
+		}
+	}
+	for _, argument := range arguments {
+		if len(argument) > MaxValueSize {
+			return protocol.NewLimitError("value size", len(argument), MaxValueSize)
+		}
+	}
+	return nil
 }
 
 // MatchesArity reports whether argumentCount satisfies arity, which is as in Spec.
@@ -258,6 +284,8 @@ func (s *Spec) GetKeyBounds(arguments [][]byte) (first, end int) {
 	switch {
 	case s.FirstKey == 0:
 		return 0, 0
+	case s.Flags&FlagScript != 0:
+		return getScriptKeyBounds(arguments)
 	case s.LastKey < 0:
 		return s.FirstKey, len(arguments)
 	default:

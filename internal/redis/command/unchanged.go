@@ -22,8 +22,11 @@ const (
 
 const unchangedValueIndex = 5
 
-// ReplyNeedsVersion9 answers a request with NeedsVersion9 in a cluster of an earlier version.
-const ReplyNeedsVersion9 = "-ERR the command needs cluster version 9; run leasekv upgrade finish\r\n"
+// ErrNeedsVersion9 answers a request with NeedsVersion9 in a cluster of an earlier version.
+const ErrNeedsVersion9 Error = "ERR the command needs cluster version 9; run leasekv upgrade finish"
+
+// ReplyNeedsVersion9 is the encoding of ErrNeedsVersion9.
+const ReplyNeedsVersion9 = "-" + string(ErrNeedsVersion9) + "\r\n"
 
 type unchangedArguments struct{ index, absentIndex, expiresAt int64 }
 

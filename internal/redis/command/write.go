@@ -154,3 +154,16 @@ func evaluateGetAndDelete(e *evaluation, o *operation) error {
 	e.reply = appendValue(e.reply, e.protocol, &record)
 	return nil
 }
+
+func evaluateRename(e *evaluation, o *operation) error {
+	record := e.getRecord(o)
+	if !record.Exists {
+		return Error("ERR no such key")
+	}
+	if source, destination := o.keyIndexes[0], o.keyIndexes[1]; source != destination {
+		e.deleteKey(source)
+		e.setEncodedValue(destination, record.Encoding, record.Value, record.ExpiresAt)
+	}
+	e.reply = append(e.reply, ReplyOK...)
+	return nil
+}

@@ -11,8 +11,9 @@ import (
 const (
 	// maxEncodedReplySize allows for the headers, which MaxReplySize may not count.
 	maxEncodedReplySize = 2 * MaxReplySize
-	maxLineLength       = 16 << 10
-	minReadSize         = 16 << 10
+	// MaxLineLength bounds a status, an error or a header, with its line break.
+	MaxLineLength = 16 << 10
+	minReadSize   = 16 << 10
 	// MaxBorrowedReplySize is the largest reply that ReadBorrowedReply does not copy.
 	MaxBorrowedReplySize = 16 << 10
 	// maxRetainedBufferSize bounds the memory of an idle Reader.
@@ -104,10 +105,10 @@ func (r *Reader) fillBuffer() error {
 func (r *Reader) scanValue() (isComplete bool, err error) {
 	input := r.GetUnparsedBytes()[r.scannedSize:]
 	size := bytes.IndexByte(input, '\n') + 1
-	if size == 0 && len(input) <= maxLineLength {
+	if size == 0 && len(input) <= MaxLineLength {
 		return false, nil
 	}
-	if size < len("_\r\n") || size > maxLineLength || input[size-2] != '\r' {
+	if size < len("_\r\n") || size > MaxLineLength || input[size-2] != '\r' {
 		return false, fmt.Errorf("%w: line %.40q", ErrMalformedReply, input)
 	}
 	line := input[:size]
@@ -135,11 +136,13 @@ func parseHeader(line []byte, acceptsRESP3 bool) (contentSize, elementCount int,
 		return 0, 0, true
 	case kind == KindNull:
 		return 0, 0, acceptsRESP3 && len(line) == len("_\r\n")
+	case kind == KindBoolean || kind == KindDouble || kind == KindBigNumber:
+		return 0, 0, acceptsRESP3
 	case end <= 0:
 		return 0, 0, (kind == KindBulk || kind == KindArray) && string(line[1:]) == "-1\r\n"
 	case kind == KindBulk || acceptsRESP3 && kind == KindVerbatim:
 		return length + len(lineEnd), 0, true
-	case kind == KindArray:
+	case kind == KindArray || acceptsRESP3 && kind == KindSet:
 		return 0, length, true
 	default:
 		return 0, 2 * length, acceptsRESP3 && kind == KindMap

@@ -10,19 +10,24 @@ import (
 // Kind is the type of a reply: the first byte of its encoding.
 type Kind byte
 
-// The kinds of replies. KindNull stands for every null encoding. KindVerbatim and KindMap exist only in RESP3.
+// The kinds of replies. KindNull stands for every null encoding. Those after it exist only in RESP3.
 const (
-	KindStatus   Kind = '+'
-	KindError    Kind = '-'
-	KindInteger  Kind = ':'
-	KindBulk     Kind = '$'
-	KindArray    Kind = '*'
-	KindNull     Kind = '_'
-	KindVerbatim Kind = '='
-	KindMap      Kind = '%'
+	KindStatus    Kind = '+'
+	KindError     Kind = '-'
+	KindInteger   Kind = ':'
+	KindBulk      Kind = '$'
+	KindArray     Kind = '*'
+	KindNull      Kind = '_'
+	KindVerbatim  Kind = '='
+	KindMap       Kind = '%'
+	KindSet       Kind = '~'
+	KindBoolean   Kind = '#'
+	KindDouble    Kind = ','
+	KindBigNumber Kind = '('
 )
 
-const maxReplyDepth = 5
+// maxReplyDepth exceeds the depth of a script's reply in a transaction.
+const maxReplyDepth = 64
 
 var lineEnd = []byte("\r\n")
 
@@ -53,7 +58,7 @@ func (r *Reply) decodeValue(input []byte, depth int) (rest []byte, err error) {
 	text, rest := slices.Clip(input[1:lineSize-len(lineEnd)]), input[lineSize:]
 	r.Kind, r.Data, r.Elements = Kind(input[0]), nil, r.Elements[:0]
 	switch r.Kind {
-	case KindStatus, KindError:
+	case KindStatus, KindError, KindBoolean, KindDouble, KindBigNumber:
 		r.Data = text
 		return rest, nil
 	case KindNull:
@@ -108,9 +113,9 @@ func SplitArrayReply(reply []byte) [][]byte {
 func findReplyEnd(data []byte, offset int) int {
 	length, end := parseLength(data, offset+1)
 	switch {
-	case end > 0 && data[offset] == '$':
+	case end > 0 && (data[offset] == '$' || data[offset] == '='):
 		return end + length + 2
-	case end > 0 && (data[offset] == '*' || data[offset] == '%'):
+	case end > 0 && (data[offset] == '*' || data[offset] == '~' || data[offset] == '%'):
 		if data[offset] == '%' {
 			length *= 2
 		}

@@ -13,7 +13,7 @@ import (
 const maxSerialWriteCount = 4
 
 // bulkQueues models the slots' queues at the nodes. In bulk mode, a request that repeats a key waits there while its
-// deadline runs. One write takes up to command.MaxKeyCount keys of plain commands from a queue, but only one transaction or ONCE.
+// deadline runs. One write takes up to command.MaxKeyCount keys of plain commands from a queue, but only one transaction, script or ONCE.
 type bulkQueues struct {
 	// keyCounts has the number of unanswered uses of each key hash, and costs the sum of bulkEntry.cost in each slot.
 	keyCounts counterMap[uint64]
@@ -43,7 +43,7 @@ func (q *bulkQueues) addRequest(r request) (entry bulkEntry) {
 				entry.keyHashes = append(entry.keyHashes, xxh3.Hash(arguments[index]))
 			}
 			arguments = spec.GetNestedCommand(arguments)
-			isCombinable = isCombinable && arguments == nil
+			isCombinable = isCombinable && arguments == nil && spec.Flags&command.FlagScript == 0
 		}
 	}
 	if slices.ContainsFunc(entry.keyHashes, func(hash uint64) bool { return q.keyCounts[hash] > 0 }) {

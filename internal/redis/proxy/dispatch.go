@@ -24,6 +24,7 @@ var handlers = map[string]func(s *session, arguments [][]byte) error{
 	"quit":    (*session).handleQuit,
 	"reset":   (*session).handleReset,
 	"client":  (*session).handleClient,
+	"script":  (*session).handleScript,
 	"scan":    (*session).queryKeyspace,
 	"dbsize":  (*session).queryKeyspace,
 	"info":    (*session).describeServer,
@@ -52,6 +53,9 @@ func (s *session) dispatchCommand(arguments [][]byte) error {
 	isCachingRequested := s.isCachingRequested
 	s.isCachingRequested = false
 	spec, err := command.Resolve(arguments)
+	if err == nil && !s.needsAuthentication() {
+		spec, err = s.resolveScript(spec, arguments)
+	}
 	switch {
 	case err != nil && bytes.EqualFold(arguments[0], []byte("exec")):
 		s.endTransaction()

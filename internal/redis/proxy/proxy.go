@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/resp"
 	"github.com/leasekv/leasekv/internal/redis/routing"
@@ -45,6 +46,7 @@ type Proxy struct {
 	linkPools    sync.Map // From *routing.Node to *linkPool.
 	memorySize   atomic.Int64
 	sessionCount atomic.Int32
+	scripts      command.ScriptRegistry
 	inputMonitor resp.InputMonitor
 	// startedAt is zero on the clock of CLIENT DEADLINE.
 	startedAt time.Time

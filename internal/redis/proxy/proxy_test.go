@@ -188,7 +188,7 @@ func TestLostOrInvalidWatchFailsTheTransaction(t *testing.T) {
 }
 
 func TestCommandsThatTheProxyAnswers(t *testing.T) {
-	client := startProxy(t, withoutHedging).connectClient("CLUSTER SLOTS", "EVAL", "EXEC", "CLIENT CACHING YES", "GET bar",
+	client := startProxy(t, withoutHedging).connectClient("CLUSTER SLOTS", "LPUSH", "EXEC", "CLIENT CACHING YES", "GET bar",
 		"CLIENT CACHING YES", "MULTI", "GET bar", "EXEC", "MULTI", "RESET", "DISCARD", "CLIENT GETNAME", "QUIT", "INCR bar")
 	client.expectReplies("-ERR This instance", "-ERR unknown command", "-ERR EXEC without", "-ERR client-side", "-ERR client-side",
 		"-ERR client-side", "+OK", "+QUEUED", "-EXECABORT", "+OK", "+RESET", "-ERR DISCARD without", "$-1", "+OK")

@@ -18,7 +18,6 @@ const maxConfirmationWait = 2 * time.Second
 // These errors have the same text in Redis.
 const (
 	errWrongPassword    command.Error = "WRONGPASS invalid username-password pair or user is disabled."
-	errKeyPermission    command.Error = "NOPERM No permissions to access a key"
 	errHelloWithoutAuth command.Error = "NOAUTH HELLO must be called with the client already authenticated, otherwise the " +
 		"HELLO <proto> AUTH <user> <pass> option can be used to authenticate the client and select the RESP protocol version at the same time"
 	errNoUsers command.Error = "ERR AUTH <password> called without any password configured for the default user. " +
@@ -151,12 +150,12 @@ func (c *connection) checkPermissions(spec *command.Spec, arguments [][]byte) er
 		// After the removal of its user or password, a client has to reconnect in order to use a new one.
 		c.isClosing = c.isClosing || c.user != nil
 		return protocol.ErrNoAuth
-	case isWrite && role != security.RoleReadWrite, spec.Name == "dbsize" && !c.user.HasAllKeys():
+	case (isWrite || spec.IsScriptFlush(arguments)) && role != security.RoleReadWrite, spec.Name == "dbsize" && !c.user.HasAllKeys():
 		return c.newCommandPermissionError(spec.Name)
 	}
 	for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
-		if !c.user.IsAllowed(arguments[index], isWrite) {
-			return errKeyPermission
+		if !c.user.IsAllowed(arguments[index], isWrite && spec.Flags&command.FlagScript == 0) { // The leader checks each write of a script.
+			return command.ErrKeyPermission
 		}
 	}
 	if nested := spec.GetNestedCommand(arguments); nested != nil {
@@ -174,7 +173,8 @@ func (c *connection) authorizeTransaction() error {
 		}
 	}
 	for _, arguments := range c.transaction.commands {
-		if err := c.authorizeCommand(command.FindSpec(arguments[0]), arguments); err != nil {
+		spec, _ := command.Resolve(arguments) // It was resolved before it was queued.
+		if err := c.authorizeCommand(spec, arguments); err != nil {
 			return err
 		}
 	}

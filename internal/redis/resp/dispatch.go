@@ -10,6 +10,7 @@ import (
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/redis/script"
 )
 
 // maxPooledKeyCount bounds the keys of a command that is read without allocating.
@@ -30,6 +31,10 @@ var handlers = map[string]handler{
 	"discard":   (*connection).handleDiscard,
 	"ping":      (*connection).handlePing,
 	"echo":      (*connection).handleEcho,
+	"time":      (*connection).handleTime,
+	"script":    (*connection).handleScript,
+	"eval":      (*connection).handleKeylessScript,
+	"eval_ro":   (*connection).handleKeylessScript,
 	"scan":      (*connection).handleScan,
 	"dbsize":    (*connection).handleDatabaseSize,
 	"auth":      (*connection).handleAuth,
@@ -85,8 +90,9 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 		c.unauthenticatedCount++
 		c.isClosing = c.unauthenticatedCount >= maxUnauthenticatedCount
 	}
+	var compiled *script.Script
 	if err == nil {
-		err = c.authorizeCommand(spec, arguments)
+		spec, compiled, err = c.authorizeAndResolveScript(spec, arguments)
 	}
 	if err == nil {
 		arguments = dropRepeatedOption(spec, arguments)
@@ -115,7 +121,7 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 	case spec.FirstKey == 0 || spec.Flags&command.FlagTransaction != 0:
 		defer c.publishIdentity()
 		return handlers[spec.Name](c, arguments)
-	case spec.Flags&command.FlagRead != 0 && c.readLocally(spec, arguments):
+	case spec.Flags&command.FlagRead != 0 && c.readLocally(spec, compiled, arguments):
 		return nil
 	}
 	request, err := command.Parse(c.protocol, arguments)
@@ -143,8 +149,8 @@ func dropRepeatedOption(spec *command.Spec, arguments [][]byte) [][]byte {
 	return slices.Concat(arguments[:2], options)
 }
 
-// readLocally answers a read if that needs no waiting. It does not allocate for a few keys.
-func (c *connection) readLocally(spec *command.Spec, arguments [][]byte) (isServed bool) {
+// readLocally answers a read if that needs no waiting. It does not allocate for a few keys. compiled is nil except for a script command.
+func (c *connection) readLocally(spec *command.Spec, compiled *script.Script, arguments [][]byte) (isServed bool) {
 	keys := spec.GetReadKeys(arguments)
 	if len(keys) > command.MaxKeyCount || c.pipeline.hasUnfinishedRequest(keys) {
 		return false
@@ -164,6 +170,9 @@ func (c *connection) readLocally(spec *command.Spec, arguments [][]byte) (isServ
 				break
 			}
 		}
+		if compiled != nil && end < len(keys) {
+			return false
+		}
 		if now, isServed = c.pipeline.readLocal(slot, keys[start:end], records[start:end], &c.values); !isServed {
 			return false
 		}
@@ -172,7 +181,11 @@ func (c *connection) readLocally(spec *command.Spec, arguments [][]byte) (isServ
 	if spec.MayRepeatLargeValue(arguments, records) {
 		return false
 	}
-	c.output = spec.AppendReadReply(c.output, c.protocol, arguments, records, now)
+	if compiled == nil {
+		c.output = spec.AppendReadReply(c.output, c.protocol, arguments, records, now)
+	} else if c.output, isServed = spec.AppendShortScriptReply(c.output, c.protocol, compiled, arguments, records, now); !isServed {
+		return false
+	}
 	c.pipeline.localReadCount.Add(1)
 	if !startedAt.IsZero() {
 		c.recordLocalRead(spec, keys, time.Since(startedAt))
@@ -197,8 +210,12 @@ func (c *connection) evaluateLocally(request *command.Request) []byte {
 	if !isServed || request.WatchesExpiredKey(records) || request.MayRepeatLargeValue(records) {
 		return nil
 	}
-	c.pipeline.localReadCount.Add(1)
-	return request.Evaluate(records, now).Reply
+	request.Scripts = &c.server.scripts.Cache
+	reply := request.EvaluateShortRead(records, now)
+	if reply != nil {
+		c.pipeline.localReadCount.Add(1)
+	}
+	return reply
 }
 
 // getReceiveTime reads the clock once per input, and never for input that consists of local reads.
@@ -213,6 +230,8 @@ func (c *connection) submitRequests(merge func([][]byte) []byte, requests ...*co
 	c.sendOutput()
 	for _, request := range requests {
 		request.User, request.IsUrgent = c.getUserName(), c.priority == HighClientPriority
+		request.Scripts = &c.server.scripts.Cache
+		request.RestrictScriptWrites(c.isKeyWritable)
 	}
 	c.isLastCommandWrite = c.mayResend() && !requests[0].IsReadOnly
 	c.updateBulkMode()

@@ -10,9 +10,10 @@ import (
 )
 
 var commandSubcommands = subcommands{
-	"COUNT": {2, (*connection).handleCommandCount},
-	"LIST":  {2, (*connection).handleCommandList},
-	"INFO":  {-2, (*connection).handleCommandInfo},
+	"COUNT":   {2, (*connection).handleCommandCount},
+	"LIST":    {2, (*connection).handleCommandList},
+	"INFO":    {-2, (*connection).handleCommandInfo},
+	"GETKEYS": {-3, (*connection).handleCommandGetKeys},
 }
 
 var configSubcommands = subcommands{"GET": {-3, (*connection).handleConfigGet}}
@@ -57,6 +58,26 @@ func (c *connection) handleCommandInfo(arguments [][]byte) error {
 	return nil
 }
 
+func (c *connection) handleCommandGetKeys(arguments [][]byte) error {
+	var keys []string
+	for arguments = arguments[2:]; len(arguments) > 0; {
+		spec, err := command.Resolve(arguments)
+		if err != nil {
+			return err
+		}
+		for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
+			keys = append(keys, string(arguments[index]))
+		}
+		arguments = spec.GetNestedCommand(arguments)
+	}
+	if len(keys) == 0 {
+		return command.Error("ERR The command has no key arguments")
+	}
+	c.appendArrayHeader(len(keys))
+	c.appendBulks(keys...)
+	return nil
+}
+
 func (c *connection) appendSpec(spec *command.Spec) {
 	flag, category := "fast", "@connection"
 	switch {
@@ -70,7 +91,12 @@ func (c *connection) appendSpec(spec *command.Spec) {
 	c.appendArrayHeader(10)
 	c.appendBulks(spec.Name)
 	c.appendInteger(spec.Arity)
-	c.output = command.AppendStatus(command.AppendArrayHeader(c.output, 1), flag)
+	if spec.Flags&command.FlagScript == 0 {
+		c.output = command.AppendStatus(command.AppendArrayHeader(c.output, 1), flag)
+	} else { // Its keys have no fixed indexes.
+		c.output = command.AppendStatus(command.AppendStatus(command.AppendArrayHeader(c.output, 2), flag), "movablekeys")
+		spec = new(command.Spec)
+	}
 	c.appendInteger(spec.FirstKey)
 	c.appendInteger(spec.LastKey)
 	c.appendInteger(spec.KeyStep)

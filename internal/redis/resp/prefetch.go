@@ -56,7 +56,7 @@ func (p *prefetcher) collectKeys(arguments [][]byte, following []byte) {
 			break
 		}
 		keys := spec.GetReadKeys(arguments)
-		if p.keyCount+len(keys) > len(p.keys) {
+		if len(keys) == 0 || p.keyCount+len(keys) > len(p.keys) {
 			break
 		}
 		p.endIndexes[p.keyCount] = uint8(p.keyCount + len(keys))

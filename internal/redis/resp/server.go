@@ -15,10 +15,12 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/leasekv/leasekv/internal/cluster/audit"
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
@@ -122,6 +124,8 @@ type Server struct {
 	// rejections runs rejectConnection for at most maxRejectionCount clients at a time.
 	rejections     errgroup.Group
 	slowLog        slowLog
+	scripts        command.ScriptRegistry
+	longScripts    *semaphore.Weighted // Of those without keys.
 	keySampler     keySampler
 	auditRecorders [auditEventCount]audit.Recorder
 	// These count the connections that have queued writes, and waiting reads.
@@ -153,6 +157,7 @@ func NewServer(backend Backend, options Options) *Server {
 	options.WatchRenewalInterval = cmp.Or(options.WatchRenewalInterval, 15*time.Second)
 	server := &Server{
 		handshakes:  newHandshakeLimiter(),
+		longScripts: semaphore.NewWeighted(1),
 		backend:     backend,
 		options:     options,
 		startTime:   time.Now(),

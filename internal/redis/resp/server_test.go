@@ -132,7 +132,7 @@ func TestScripts(t *testing.T) {
 
 func TestEveryCommandIsExecutable(t *testing.T) {
 	for _, spec := range command.GetSpecs() {
-		needsHandler := spec.FirstKey == 0 || spec.Flags&command.FlagTransaction != 0
+		needsHandler := spec.FirstKey == 0 || spec.Flags&command.FlagTransaction != 0 || spec.Name == "eval" || spec.Name == "eval_ro" // These may have no keys.
 		if hasHandler := handlers[spec.Name] != nil; hasHandler != needsHandler {
 			t.Errorf("command %s: hasHandler is %t, expected %t", spec.Name, hasHandler, needsHandler)
 		}

@@ -154,8 +154,10 @@ func (p *pipeline) startTask(t *task) {
 	var values []byte
 	records := make([]storage.Record, len(request.Keys))
 	if now, isServed := p.readLocal(request.Slot, request.Keys, records, &values); isServed && !request.WatchesExpiredKey(records) {
-		p.finishTask(t, request.Evaluate(records, now).Reply, true)
-		return
+		if reply := request.EvaluateShortRead(records, now); reply != nil {
+			p.finishTask(t, reply, true)
+			return
+		}
 	}
 	p.submitTask(t, request)
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
@@ -96,11 +95,7 @@ func (t *transaction) addCommand(arguments [][]byte, memory *memoryBudget) error
 	}
 	memory.addUsage(memorySize)
 	t.memorySize += memorySize
-	copied := make([][]byte, len(arguments))
-	for index, argument := range arguments {
-		copied[index] = bytes.Clone(argument)
-	}
-	t.commands = append(t.commands, copied)
+	t.commands = append(t.commands, command.CloneArguments(arguments))
 	return nil
 }
 
@@ -127,7 +122,7 @@ func (c *connection) handleExec([][]byte) error {
 		time.Sleep(FailedWatchDelay - time.Since(c.socket.arrivals.GetArrivalTime()))
 		c.output = command.AppendNullArray(c.output, c.protocol)
 	case len(request.Keys) == 0:
-		c.output = append(c.output, request.Evaluate(nil, clock.Unbounded).Reply...)
+		return c.evaluateKeylessRequest(request)
 	default:
 		if reply := c.evaluateLocally(request); reply != nil {
 			c.output = append(c.output, reply...)

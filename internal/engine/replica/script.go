@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"math"
+
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/engine/policy"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/script"
+)
+
+// maxLongScriptReadCount bounds the wait of a long read-only script to about a second.
+const maxLongScriptReadCount = 256
+
+var replyTooManyLongScripts = command.AppendError(nil, command.ErrTooManyLongScripts)
+
+// scriptState keeps scripts from delaying the leases and the reads of a node.
+type scriptState struct {
+	// cache has the scripts of requests from other nodes, and budget paces those that this node evaluates as a leader.
+	cache  script.Cache
+	budget policy.ScriptBudget
+	// longReads have exceeded command.MaxShortScriptStepCount. Only the first is running.
+	longReads []*readLoad
+}
+
+// hasCapacityForScripts reports whether p may be evaluated now. Otherwise it may mark p as refused.
+func (v *voter) hasCapacityForScripts(p *proposal) bool {
+	if !p.request.HasScript {
+		return true
+	}
+	e, scriptHash := v.replica.engine, p.request.HashScripts()
+	if e.scripts.budget.HasCapacity(e.clock.now, scriptHash) {
+		return true
+	}
+	p.isRefused = e.scripts.budget.DecideRefusal(e.clock.now, scriptHash, e.clock.now.Sub(max(p.receivedAt, v.leader.electedAt)))
+	return false
+}
+
+func (s *scriptState) recordEvaluation(request *command.Request, cost command.ScriptCost) {
+	if request.HasScript {
+		stepCount := cost.RunStepCount + cost.CompileStepCount
+		s.budget.RecordRun(request.HashScripts(), policy.Cost(stepCount)/script.MaxStepCount, cost.IsShort())
+	}
+}
+
+// queueLongRead repeats a read with the whole step limit. One runs at a time, so that they leave the other CPUs to checks.
+func (e *Engine) queueLongRead(load *readLoad) {
+	if len(e.scripts.longReads) == maxLongScriptReadCount {
+		load.op.finish(replyTooManyLongScripts, message.Refused)
+		return
+	}
+	load.needsLongRun, load.isLongRun = false, true
+	e.origin.timeouts.addOperation(load.op)
+	if e.scripts.longReads = append(e.scripts.longReads, load); len(e.scripts.longReads) == 1 {
+		e.startLongRead()
+	}
+}
+
+func (e *Engine) startLongRead() {
+	load := e.scripts.longReads[0]
+	isAwaited := load.op.done != nil
+	e.run(ReadQueue, func() error {
+		if isAwaited {
+			load.readStore(math.MaxInt, nil) // At a damaged record, another node answers.
+		}
+		return nil
+	}, func() {
+		if e.scripts.longReads[0], e.scripts.longReads = nil, e.scripts.longReads[1:]; len(e.scripts.longReads) > 0 {
+			e.startLongRead()
+		}
+		load.finishLoad()
+	})
+}

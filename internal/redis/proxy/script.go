@@ -1,0 +1,39 @@
+package proxy
+
+import "github.com/leasekv/leasekv/internal/redis/command"
+
+// The proxy has its own scripts, and sends a node the source with each call. So a client that has loaded a script once
+// can run it whichever node answers.
+
+// resolveScript is ScriptRegistry.ResolveScript. In a transaction, a script that is unknown or invalid is left to the node,
+// where it fails only its own command.
+func (s *session) resolveScript(spec *command.Spec, arguments [][]byte) (*command.Spec, error) {
+	isUnlocked := false
+	spec, _, err := s.proxy.scripts.ResolveScript(spec, arguments, func() {
+		s.sendOpenBatches()
+		s.mutex.Unlock() // The connections that all sessions share need it to deliver replies.
+		isUnlocked = true
+	})
+	if isUnlocked {
+		s.mutex.Lock()
+	}
+	if s.transaction != nil {
+		return spec, nil
+	}
+	return spec, err
+}
+
+// handleScript lets a node check the user's permission and the cluster's version first.
+func (s *session) handleScript(arguments [][]byte) error {
+	check := s.forwardCommand(arguments, func([]byte) []byte { return []byte{} })
+	if !s.waitForSuccess(check) {
+		return nil
+	}
+	s.mutex.Unlock() // As in resolveScript.
+	reply, err := s.proxy.scripts.ExecuteSubcommand(nil, arguments)
+	s.mutex.Lock()
+	if err == nil {
+		s.answerLocally(reply)
+	}
+	return err
+}
