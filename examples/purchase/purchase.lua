@@ -1,0 +1,25 @@
+-- Debits a purchase if the card and its token are usable, and the amount fits the daily and the monthly limit.
+-- Returns the decision, and the totals of the day and the month.
+local freeze_key, revocation_key, limits_key, totals_key = unpack(KEYS)
+local day, amount_text, expires_at = unpack(ARGV)
+
+local amount = tonumber(amount_text)
+local limits = redis.call('HMGET', limits_key, 'daily', 'monthly')
+local totals = redis.call('HMGET', totals_key, day, 'month')
+local daily_total, monthly_total = tonumber(totals[1] or 0), tonumber(totals[2] or 0)
+
+local decision = 'approved'
+if redis.call('EXISTS', freeze_key) == 1 then
+  decision = 'declined: the card is frozen'
+elseif redis.call('EXISTS', revocation_key) == 1 then
+  decision = 'declined: the token is revoked'
+elseif daily_total + amount > tonumber(limits[1] or 0) then
+  decision = 'declined: above the daily limit'
+elseif monthly_total + amount > tonumber(limits[2] or 0) then
+  decision = 'declined: above the monthly limit'
+else
+  daily_total = redis.call('HINCRBY', totals_key, day, amount_text)
+  monthly_total = redis.call('HINCRBY', totals_key, 'month', amount_text)
+  redis.call('EXPIREAT', totals_key, expires_at)
+end
+return {decision, daily_total, monthly_total}
