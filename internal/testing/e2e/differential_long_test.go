@@ -25,6 +25,13 @@ var differentialValues = map[string][]string{
 		"1E2", "0x1f", "0x1.8p1", "1p2", "0b1", "1_0", "1e", "inf", "-Infinity", "nan", "1e5000", "1e-5000", "-0", "\x00\xfe",
 	},
 	"pattern": {"*", "a*", "?", "[^a]*", ""},
+	"source": { // None can fail after a write, which only leasekv would roll back.
+		"return {KEYS, ARGV, #KEYS}", "return {tonumber(ARGV[2]) == nil, 1.9, true, false, 'x', nil, 2}", "return redis.status_reply('FINE')",
+		"return redis.error_reply('DECLINED by the script')", "redis.setresp(3) return {redis.call('GET', KEYS[1]), true, {double = 1.5}, {map = {a = 1}}, {set = {a = 1}}}",
+		"return redis.call('HINCRBY', KEYS[1], ARGV[1] or 'a', ARGV[2] or 1)", "return {redis.pcall('INCRBY', KEYS[1], 2.0), redis.pcall('HSET', KEYS[1], 'a', 0.1)}",
+		"if redis.call('EXISTS', KEYS[1]) == 1 then return redis.call('HMGET', KEYS[1], 'a', 'b') end return redis.call('SET', KEYS[1], 7, 'NX')",
+		"return redis.call('NOSUCH')", "return redis.pcall('GET')", "return redis.pcall('MULTI')",
+	},
 }
 
 var differentialTemplates = []string{
@@ -36,23 +43,35 @@ var differentialTemplates = []string{
 	"GETSET key value", "APPEND key value", "SETRANGE key index value", "INCRBY key value", "INCRBYFLOAT key value", "INCRBYFLOAT key value",
 	"GET key", "MGET key key", "STRLEN key", "GETRANGE key index index", "SUBSTR key index index", "GETEX key PERSIST", "GETDEL key", "DELIFEQ key value",
 	"DEL key", "DEL key", "UNLINK key", "EXISTS key key", "TYPE key", "EXPIREAT key 9000000000", "EXPIRETIME key", "PERSIST key",
+	"RENAME key key", "EVAL source 2 key key name value", "EVAL source 2 key key name value", "EVAL_RO source 2 key key name value", "EVALSHA value 1 key",
 }
 
-func drawDifferentialCommand(random *rand.Rand) (arguments []any) {
-	for word := range strings.FieldsSeq(differentialTemplates[random.IntN(len(differentialTemplates))]) {
+// unqueueableTemplates would abort a transaction of leasekv.
+var unqueueableTemplates = []string{"EVAL source index key key", "SCRIPT LOAD source", "SCRIPT EXISTS value"}
+
+func drawDifferentialCommand(random *rand.Rand, templates []string) (arguments []any) {
+	for word := range strings.FieldsSeq(templates[random.IntN(len(templates))]) {
 		if choices := differentialValues[word]; choices != nil {
 			word = choices[random.IntN(len(choices))]
 		}
 		arguments = append(arguments, word)
 	}
+	if name := arguments[0].(string); random.IntN(4) == 0 && !strings.HasPrefix(name, "EVAL") && name != "SCRIPT" && !hasUnorderedReply(strings.ToLower(name)) {
+		source := []string{"return redis.call(unpack(ARGV))", "return {redis.pcall(unpack(ARGV))}"}[random.IntN(2)]
+		return append([]any{"EVAL", source, 3, "{d}1", "{d}2", "{d}3"}, arguments...)
+	}
 	return arguments
+}
+
+func hasUnorderedReply(name string) bool {
+	return slices.Contains([]string{"hkeys", "hvals", "hgetall", "hrandfield", "hscan"}, name)
 }
 
 // formatComparableReply sorts the fields of a reply whose order is unspecified.
 func formatComparableReply(result *redis.Cmd) string {
 	name, lastArgument := result.Name(), result.Args()[len(result.Args())-1]
 	elements, isArray := result.Val().([]any)
-	if !isArray || !slices.Contains([]string{"hkeys", "hvals", "hgetall", "hrandfield", "hscan"}, name) {
+	if !isArray || !hasUnorderedReply(name) {
 		return fmt.Sprintf("%#v %v", result.Val(), result.Err())
 	}
 	var fields []string
@@ -71,7 +90,7 @@ func formatComparableReply(result *redis.Cmd) string {
 	return fmt.Sprint(fields)
 }
 
-func TestRandomHashAndStringCommandsMatchValkey(t *testing.T) {
+func TestRandomCommandsMatchValkey(t *testing.T) {
 	t.Parallel()
 	port, ctx := findFreePorts(t, 1), t.Context()
 	startServer(t, "valkey-server", fmt.Sprint("--bind 127.0.0.1 --port ", port))
@@ -84,12 +103,12 @@ func TestRandomHashAndStringCommandsMatchValkey(t *testing.T) {
 			waitUntil(t, func() error { return client.Del(ctx, differentialValues["key"]...).Err() })
 			random := rand.New(rand.NewPCG(1, uint64(protocolVersion)))
 			for batchIndex := range 600 { // A lone read is local, and a pipelined one follows the writes before it.
-				pipeline, commandCount := client.TxPipeline(), 100
+				pipeline, commandCount, templates := client.TxPipeline(), 100, differentialTemplates
 				if batchIndex%4 != 0 {
-					pipeline, commandCount = client.Pipeline(), []int{1, 1, 10}[random.IntN(3)]
+					pipeline, commandCount, templates = client.Pipeline(), []int{1, 1, 10}[random.IntN(3)], slices.Concat(templates, unqueueableTemplates)
 				}
 				for range commandCount {
-					results[serverIndex] = append(results[serverIndex], pipeline.Do(ctx, drawDifferentialCommand(random)...))
+					results[serverIndex] = append(results[serverIndex], pipeline.Do(ctx, drawDifferentialCommand(random, templates)...))
 				}
 				_, _ = pipeline.Exec(ctx) // The results have the errors.
 			}

@@ -55,8 +55,11 @@ func (w *worker) readIdleKeys(ctx context.Context) {
 // readKey reads the key or pair of h, after the commands of prefix, and records the read.
 func (w *worker) readKey(ctx context.Context, h *keyHistory, prefix ...string) (value int64, isSuccess bool) {
 	command, keyCount := "GET "+h.key, 1
-	if h.kind == pairKeys {
+	switch h.kind {
+	case pairKeys:
 		command, keyCount = fmt.Sprintf("MGET %s:a %[1]s:b", h.key), 2
+	case hashKeys:
+		command, keyCount = w.formatHashRead(h.key), 2
 	}
 	start := w.samples.getTime()
 	replies := w.runCommands(ctx, consistencySample, append(prefix, command)...)

@@ -26,6 +26,7 @@ const (
 // The kinds of keys, which are also the prefixes of their names.
 const (
 	pairKeys     = "pair"     // MSET, MGET, and MULTI with WATCH, on two keys of a slot.
+	hashKeys     = "hash"     // HSET, HMGET, and scripts that read or swap, on two fields.
 	limitKeys    = "limit"    // INCREX.
 	onceKeys     = "once"     // INCREX under ONCE, repeated at other sites.
 	expiryKeys   = "expiry"   // SET PX.
@@ -100,6 +101,7 @@ func (p *consistencyClients) startWorkers(ctx context.Context) (stopWorkers func
 		startWorker(siteIndex, idleReadInterval, (*worker).readIdleKeys)
 		if site.Nodes[0].IsVoter || siteIndex%stride == stride-1 {
 			startWorker(siteIndex, commandInterval, (*worker).usePair)
+			startWorker(siteIndex, commandInterval, (*worker).useHash)
 			startWorker(siteIndex, commandInterval, (*worker).useLimit)
 			startWorker(siteIndex, commandInterval, (*worker).useOnce)
 			startWorker(siteIndex, commandInterval, (*worker).useExpiry)

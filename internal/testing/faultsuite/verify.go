@@ -26,7 +26,7 @@ func (p *consistencyClients) verifyHistories(ctx context.Context, report *Report
 	for _, h := range p.histories {
 		report.ConsistencyCounts[h.kind] += h.answeredCount
 	}
-	for _, kind := range []string{pairKeys, limitKeys, onceKeys, expiryKeys, sealedKeys, pipelineKeys} {
+	for _, kind := range []string{pairKeys, hashKeys, limitKeys, onceKeys, expiryKeys, sealedKeys, pipelineKeys} {
 		if report.ConsistencyCounts[kind] == 0 {
 			report.Problems = append(report.Problems, fmt.Sprintf("no command on %s keys succeeded", kind))
 		}

@@ -18,7 +18,8 @@ func TestEveryCommandWithKeysHasForm(t *testing.T) {
 	}
 	for _, spec := range command.GetSpecs() {
 		prefix := strings.ToUpper(spec.Name) + " "
-		if spec.FirstKey != 0 && !slices.ContainsFunc(templates, func(template string) bool { return strings.HasPrefix(template, prefix) }) {
+		// A server replaces the SHA of a script before it submits a request.
+		if spec.FirstKey != 0 && !strings.HasPrefix(prefix, "EVALSHA") && !slices.ContainsFunc(templates, func(template string) bool { return strings.HasPrefix(template, prefix) }) {
 			t.Errorf("commandForms and sequentialTemplates have no form of %s", spec.Name)
 		}
 	}

@@ -24,6 +24,7 @@ var sequentialTemplates = []string{
 	"SETHASH {s}hash \x04\x00\x00\x00\x01a1", "HSETIFUNCHANGED {s}hash 1000000000000 1000000000000 0 \x04\x00\x00\x00\x01b2",
 	"HGET {s}hash a", "HMGET {s}hash a b count", "HGETALL {s}hash", "HKEYS {s}hash", "HVALS {s}hash", "HLEN {s}hash", "HEXISTS {s}hash a",
 	"HSTRLEN {s}hash count", "HSCAN {s}hash 0", "HRANDFIELD {s}text", "SET {s}text id",
+	"RENAME {s}float {s}renamed", "EVAL return(redis.call('HINCRBY',KEYS[1],'count',ARGV[1])) 1 {s}hash id", "EVAL_RO return(redis.call('GET',KEYS[1])) 1 {s}renamed",
 }
 
 // sequentialClient is the only client of its keys, and repeats each command at random nodes until it succeeds. Writes use

@@ -74,6 +74,9 @@ func (s *simulation) startClients() {
 	// A drawn command is left out if it could exceed maxOpenWriteCount.
 	startDrawnCommand := func(effects ...model.Effect) {
 		op := s.newOperation(p, target, step{drawElement(s.random, stepKindsByEffect[drawElement(s.random, effects...)]...), key})
+		if op.id%luaCommandInterval == 0 && !op.hasKind(watchStep) {
+			op.wrapInLuaScript()
+		}
 		if !op.isAnonymousWrite() || target.openWriteCount < maxOpenWriteCount {
 			s.startOperation(op)
 		}
