@@ -15,7 +15,7 @@ import (
 	"github.com/leasekv/leasekv/internal/storage/logstore"
 )
 
-// memoryPerConnection is the share of memory_limit for each connection. One with TLS and a partial command takes
+// memoryPerConnection is the share of the base memory for each connection. One with TLS and a partial command takes
 // about half of it.
 const memoryPerConnection = 128 << 10
 
@@ -27,7 +27,7 @@ func (s *server) createClientServer() (func() error, error) {
 	s.adminRoutes = append(s.adminRoutes, scanner.ListRoutes()...)
 	options := resp.Options{
 		NodeID: s.self.ID, Version: s.options.Version, KeyScanner: keyscan.NewLimitedScanner(scanner, s.getMaxUntrustedConnections()/2), RecordLocalRead: s.latencies.reads.Record,
-		MaxTotalMemory: int(s.capacity.limits.GetScalableMemoryBytes() / 8), MaxConnections: int(s.options.Config.MemoryLimit / memoryPerConnection),
+		MaxTotalMemory: int(s.capacity.limits.GetScalableMemoryBytes() / 8), MaxConnections: int(s.capacity.limits.GetBaseMemoryBytes() / memoryPerConnection),
 		GetClusterClientAddress: s.options.Config.GetClusterClientAddress, GetUsage: s.getUsage, CheckServing: s.checkServing, IsRestarted: s.hadClusterID,
 		CursorTags: s.loadCursorTags(), SaveCursorTags: s.saveCursorTags,
 	}

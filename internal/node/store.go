@@ -9,6 +9,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/capacity"
 	"github.com/leasekv/leasekv/internal/storage/datadir"
 	"github.com/leasekv/leasekv/internal/storage/logstore"
 )
@@ -19,7 +20,7 @@ const garbagePercent = 400
 
 func limitMemory(memoryLimit int64) {
 	debug.SetGCPercent(garbagePercent)
-	debug.SetMemoryLimit(logstore.GetHeapLimit(memoryLimit))
+	debug.SetMemoryLimit(capacity.Limits{MemoryBytes: memoryLimit}.GetHeapBytes())
 	heapfault.PopulateAfterEachCollection()
 }
 

@@ -17,7 +17,7 @@ func (s *server) openTransport() (_ func() error, err error) {
 		SharedSettings: map[string]string{transport.LeasePeriodSetting: s.options.Config.LeasePeriod.String()}, Logger: s.logger,
 		MaxPendingHandshakes: s.getMaxUntrustedConnections(),
 		ReportRemoval:        s.stopAfterRemoval,
-		MemoryBytes:          s.options.Config.MemoryLimit / 4,
+		MemoryBytes:          s.capacity.limits.GetBaseMemoryBytes() / 4,
 		// The engine offers its configuration only after an exchange, which fails while the peer has this node's old address.
 		ReportOutdatedPeer: func(id topology.NodeID) {
 			s.transport.GetShardNetwork(topology.Shard{Count: s.directory.GetShardCount()}).Send(id, transport.SnapshotChannel, message.AppendConfiguration(nil, s.GetCluster()))

@@ -52,8 +52,6 @@ const (
 
 const (
 	lowRatio = 0.8
-	// The index has a third of memory_limit, and the Go heap twice that.
-	criticalIndexRatio = 1.5
 	// The last fifth of the file descriptors that clients cannot take is for overwrites.
 	criticalFileRatio = 1.25
 	// maxInternalFileCount covers the segments of the largest store, and the peers.
@@ -64,15 +62,6 @@ const (
 // Limits is what a node may use.
 type Limits struct {
 	MemoryBytes, DiskBytes, FileCount int64
-}
-
-// GetIndexBytes returns the share of the memory for the index: a third of what the executable leaves.
-func (l Limits) GetIndexBytes() int64 { return (l.MemoryBytes - min(l.MemoryBytes/8, 16<<20)) / 3 }
-
-// GetScalableMemoryBytes returns the memory of which the queues take their shares. It leaves out what does not grow with
-// the limit, so that a small node has memory for full queues beside a full index.
-func (l Limits) GetScalableMemoryBytes() int64 {
-	return max(l.MemoryBytes-64<<20, min(l.MemoryBytes, 64<<20))
 }
 
 // GetDiskReserveBytes returns the space that data must leave for the Raft log and for garbage collection.
@@ -127,9 +116,9 @@ func (l Limits) RateUsage(usage Usage) Rating {
 		rating.MissingSnapshotBytes = max(margin.getStoreFloor()-unreservedBytes, 0)
 	}
 	// After memory_limit was lowered, the node must still store the deletes that make the index fit.
-	rating.addResource(IndexMemory, rating.IndexRatio, rating.IndexRatio >= criticalIndexRatio && usage.IndexBytes > usage.InitialIndexBytes*21/20)
+	rating.addResource(IndexMemory, rating.IndexRatio, rating.IndexRatio >= l.getCriticalIndexRatio() && usage.IndexBytes > usage.InitialIndexBytes*21/20)
 	rating.addResource(FileDescriptors, rating.FileRatio, rating.FileRatio >= criticalFileRatio)
-	rating.isNearPause = unreservedBytes < margin.getWriteFloor() || rating.IndexRatio >= (1+criticalIndexRatio)/2 || rating.FileRatio >= (1+criticalFileRatio)/2
+	rating.isNearPause = unreservedBytes < margin.getWriteFloor() || rating.IndexRatio >= (1+l.getCriticalIndexRatio())/2 || rating.FileRatio >= (1+criticalFileRatio)/2
 	return rating
 }
 

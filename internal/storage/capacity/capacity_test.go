@@ -60,3 +60,19 @@ func TestNearPauseFlagPrecedesPause(t *testing.T) {
 		require.Equal(t, expected, rating.GetExhaustedResource())
 	}
 }
+
+func TestLargeLimitGoesMostlyToIndexAndCache(t *testing.T) {
+	const gibibyte, indexBytesPerKey = 1 << 30, 48
+	for memoryBytes, keyCount := range map[int64]int64{2 * gibibyte: 11e6, 12 * gibibyte: 150e6, 24 * gibibyte: 300e6, 1024 * gibibyte: 12e9} {
+		limits := Limits{MemoryBytes: memoryBytes, DiskBytes: 1 << 40, FileCount: 1000}
+		getLevel := func(indexBytes int64) Level {
+			return limits.RateUsage(Usage{IndexBytes: indexBytes, AvailableDiskBytes: limits.DiskBytes}).Level
+		}
+		require.Equal(t, Sufficient, getLevel(keyCount*indexBytesPerKey))
+		queueBytes := limits.GetScalableMemoryBytes() / 3
+		minCacheBytes, _ := limits.GetCacheBytes()
+		require.Less(t, limits.GetIndexBytes()+queueBytes, limits.GetHeapBytes())
+		require.Less(t, limits.GetHeapBytes()+minCacheBytes, memoryBytes*9/10)
+		require.Equal(t, Critical, getLevel(limits.GetHeapBytes()-queueBytes/2))
+	}
+}

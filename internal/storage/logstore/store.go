@@ -76,18 +76,13 @@ func (o Options) getFileSystem() disk.FileSystem {
 // NewOptions returns the options for this process, with the store's shares of its memory limit. The store then sets
 // the limit of the Go heap.
 func NewOptions(memoryLimit int64) Options {
-	const fixedMemoryBytes = 16 << 20 // The executable, which no other share of a small limit covers.
+	limits := capacity.Limits{MemoryBytes: memoryLimit}
+	cacheBytes, sharedBytes := limits.GetCacheBytes()
 	return Options{
-		CacheBytes:      max(memoryLimit/8-fixedMemoryBytes, memoryLimit/64),
-		MaxBacklogBytes: min(memoryLimit/16, 64<<20), MaxRecentBytes: memoryLimit / 2,
-		SharedBytes: memoryLimit * 5 / 24, RecordSharedBytes: func(cacheBytes int64) { debug.SetMemoryLimit(GetHeapLimit(memoryLimit) - cacheBytes) },
-		ShouldYield: runtime.GOMAXPROCS(0) == 1,
+		CacheBytes: cacheBytes, SharedBytes: sharedBytes, RecordSharedBytes: func(cacheBytes int64) { debug.SetMemoryLimit(limits.GetHeapBytes() - cacheBytes) },
+		MaxBacklogBytes: min(memoryLimit/16, 64<<20), MaxRecentBytes: memoryLimit / 2, ShouldYield: runtime.GOMAXPROCS(0) == 1,
 	}
 }
-
-// GetHeapLimit returns the share of memoryLimit for the Go heap, which holds the index and the protocol's queues, of
-// up to a third each. What the record cache leaves of the rest is for the executable, sockets and the page cache.
-func GetHeapLimit(memoryLimit int64) int64 { return memoryLimit * 11 / 16 }
 
 // Store is a storage.Store on disk. The caller ensures that one process at a time opens its directory.
 // The lock order is purgeMutex, collector.mutex, syncMutex, writeMutex, batchMutex.

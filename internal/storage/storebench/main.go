@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/capacity"
 	"github.com/leasekv/leasekv/internal/storage/logstore"
 )
 
@@ -55,7 +56,7 @@ func runBenchmark(parsed options) (err error) {
 	if parsed.writeRate < batchesPerSecond || parsed.checkRate < checkGroupsPerSecond {
 		return fmt.Errorf("write-rate is %d and check-rate %d, expected at least %d and %d", parsed.writeRate, parsed.checkRate, batchesPerSecond, checkGroupsPerSecond)
 	}
-	debug.SetMemoryLimit(logstore.GetHeapLimit(parsed.memoryBytes))
+	debug.SetMemoryLimit(capacity.Limits{MemoryBytes: parsed.memoryBytes}.GetHeapBytes())
 	if parsed.directory, err = os.MkdirTemp(parsed.directory, "storebench-"); err != nil {
 		return err
 	}
