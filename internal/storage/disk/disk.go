@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"syscall"
+	"unsafe"
 )
 
 // FileSystem creates files that are accessible to the owner only.
@@ -77,7 +78,18 @@ const (
 	Evict
 	// OmitAccessTime keeps reads from updating the inode, for which they may wait for the file system's journal.
 	OmitAccessTime
+	// BypassCache makes reads of the whole file skip the page cache. Their offsets, lengths and buffers must then be aligned to BlockBytes.
+	BypassCache
 )
+
+// BlockBytes is a multiple of the logical block size of a disk.
+const BlockBytes = 4096
+
+// NewAlignedBuffer returns size bytes at a multiple of BlockBytes.
+func NewAlignedBuffer(size int) []byte {
+	buffer := make([]byte, size+BlockBytes)
+	return buffer[-uintptr(unsafe.Pointer(&buffer[0]))%BlockBytes:][:size]
+}
 
 // OS is the file system of the operating system.
 type OS struct{}

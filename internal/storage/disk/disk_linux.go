@@ -48,8 +48,8 @@ func (f osFile) SyncData() error { return f.callWithDescriptor("fdatasync", unix
 func (f osFile) Advise(advice Advice, offset, length int64) {
 	// A failed hint has no effect, and the next SyncData reports a failed writeback.
 	_ = f.callWithDescriptor("advise", func(descriptor int) error {
-		if advice == OmitAccessTime { // Unlike a flag of open, it may fail without effect for a file of another user.
-			_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_NOATIME)
+		if advice == OmitAccessTime || advice == BypassCache { // Unlike a flag of open, it may fail without effect, as for a file of another user.
+			_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, [...]int{OmitAccessTime: unix.O_NOATIME, BypassCache: unix.O_DIRECT}[advice])
 			return err
 		}
 		if advice == StartWriteback {

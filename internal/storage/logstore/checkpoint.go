@@ -2,12 +2,10 @@ package logstore
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
 	"github.com/leasekv/leasekv/internal/storage/logstore/index"
 	"github.com/leasekv/leasekv/internal/storage/logstore/record"
@@ -195,122 +193,4 @@ func appendPage(buffer []byte, rangeID topology.RangeID, source *index.Page) []b
 	buffer[start+record.HeaderBytes] = source.Depth
 	record.FinishRecord(buffer[start:])
 	return buffer
-}
-
-// checkpointHeader is the content of the records before the first range.
-type checkpointHeader struct {
-	revision                     uint64 // From the end record.
-	version, firstReplayedNumber uint64
-	hashKey                      [2]uint64
-	owner                        storage.Owner
-	manifest                     manifest
-}
-
-func readCheckpointHeader(reader *record.Reader) (header checkpointHeader, _ error) {
-	next, err := reader.ReadRecord()
-	if err == nil {
-		err = next.DecodeIntegers(record.CheckpointStartKind, &header.version)
-	}
-	if err != nil {
-		return header, err
-	}
-	if header.version < 1 || header.version > record.FormatVersion {
-		return header, fmt.Errorf("the store's format version is %d, but this program supports 1 to %d", header.version, record.FormatVersion)
-	}
-	err = next.DecodeIntegers(record.CheckpointStartKind, &header.version, &header.hashKey[0], &header.hashKey[1], &header.firstReplayedNumber)
-	if err != nil || header.version == 1 {
-		return header, err
-	}
-	next, err = reader.ReadRecord()
-	if err != nil {
-		return header, err
-	}
-	if !next.IsOwner() {
-		return header, next.NewFormatError("an owner")
-	}
-	header.owner = storage.DecodeOwner(next.GetBody())
-	next, err = reader.ReadRecord()
-	if err == nil {
-		header.manifest, err = decodeManifest(next)
-	}
-	return header, err
-}
-
-// loadCheckpoint also returns the address that the log must reach.
-func (s *Store) loadCheckpoint() (header checkpointHeader, endAddress uint64, _ error) {
-	file, err := s.fileSystem.OpenFile(s.getPath(s.options.getCheckpointName()), 0)
-	if err != nil {
-		return header, 0, err
-	}
-	defer file.Close()
-	reader := record.Reader{File: file}
-	if reader.MaxRecordBytes, err = file.GetSize(); err != nil { // Earlier releases wrote a page of any size as one record.
-		return header, 0, err
-	}
-	header, err = readCheckpointHeader(&reader)
-	s.hashKey, s.firstReplayedNumber = header.hashKey, header.firstReplayedNumber
-	for err == nil {
-		var next record.Record
-		next, err = reader.ReadRecord()
-		if err == nil && next.GetKind() == record.CheckpointEndKind {
-			err = next.DecodeIntegers(record.CheckpointEndKind, &endAddress)
-			_ = next.DecodeIntegers(record.CheckpointEndKind, &endAddress, &header.revision) // It is optional.
-			break
-		} else if err == nil {
-			err = s.loadRange(next, &reader)
-		}
-	}
-	if err != nil {
-		return header, 0, fmt.Errorf("%s near offset %d: %w", s.options.getCheckpointName(), reader.Offset, err)
-	}
-	file.Advise(disk.Evict, 0, 0)
-	return header, endAddress, nil
-}
-
-func (s *Store) loadRange(first record.Record, reader *record.Reader) error {
-	header, err := first.DecodeUpdate()
-	if err != nil {
-		return err
-	}
-	s.applyHeader(&header)
-	storedRange := s.getOrCreateRange(header.RangeID)
-	var pages []*index.Page
-	var depth uint8
-	for hash := uint64(0); hash != 0 || len(pages) == 0; hash = index.GetNextPageHash(hash, pages[len(pages)-1].Depth) {
-		loaded, err := s.loadPage(reader, storedRange, hash)
-		if err != nil {
-			return err
-		}
-		pages, depth = append(pages, loaded), max(depth, loaded.Depth)
-	}
-	if depth > index.GetMaxDepth(len(pages)) {
-		return fmt.Errorf("%w: range %d has %d pages with a depth of %d", storage.ErrCorrupt, header.RangeID, len(pages), depth)
-	}
-	storedRange.table.SetPages(pages)
-	return nil
-}
-
-// loadPage reads the page that starts at hash.
-func (s *Store) loadPage(reader *record.Reader, storedRange *rangeIndex, hash uint64) (*index.Page, error) {
-	for s.entryBuffer = s.entryBuffer[:0]; ; {
-		next, err := reader.ReadRecord()
-		if err != nil {
-			return nil, err
-		}
-		body := next.GetBody()
-		if next.GetKind() != record.PageKind || len(body)%index.EntryBytes != 1 || body[0] != continuedPageDepth && (body[0] > index.MaxDepth || hash<<body[0] != 0) {
-			return nil, next.NewFormatError("the next page")
-		}
-		for encoded := body[1:]; len(encoded) > 0; encoded = encoded[index.EntryBytes:] {
-			e, err := index.DecodeEntry(encoded)
-			if err != nil {
-				return nil, err
-			}
-			s.accountRecord(storedRange, 0, record.Location(e.Location), e.Version)
-			s.entryBuffer = append(s.entryBuffer, e)
-		}
-		if body[0] != continuedPageDepth {
-			return index.NewPage(body[0], s.entryBuffer), nil
-		}
-	}
 }

@@ -144,26 +144,22 @@ func (s *Store) readHint(replayed *segment) record.Record {
 	return content
 }
 
-func (s *Store) applyHint(hint record.Record, batch *replayedBatch) error {
-	batch.headers, batch.entries = append(batch.headers[:0], record.UpdateHeader{}), batch.entries[:0]
-	for reader := (record.Reader{File: bytes.NewReader(hint), Offset: hintHeaderBytes}); reader.Offset < int64(len(hint)); {
+func (d *decodedSegment) decodeHint(hint record.Record) error {
+	for reader := (record.Reader{File: bytes.NewReader(hint), Offset: hintHeaderBytes, Unread: hint[hintHeaderBytes:]}); reader.Offset < int64(len(hint)); {
 		next, err := reader.ReadRecord()
 		if err == nil && index.IsMoveRecord(next) {
 			moved := rangeEntry{rangeID: next.GetRangeID()}
 			moved.Entry, err = index.DecodeEntry(next.GetBody())
-			batch.entries = append(batch.entries, moved)
-			batch.headers[len(batch.headers)-1].WriteCount++
+			d.addEntry(&moved)
 		} else if err == nil {
 			var header record.UpdateHeader
 			header, err = next.DecodeUpdate()
-			header.WriteCount = 0 // The moves of the omitted headers follow it too.
-			batch.headers = append(batch.headers, header)
+			d.addHeader(header)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	s.replayBatch(batch)
 	return nil
 }
 

@@ -34,12 +34,12 @@ func (s *Store) findEntry(target indexKey) *index.Entry {
 }
 
 // prefetchEntries loads the entries of up to PrefetchKeyCount keys into the processor's cache.
-func (s *Store) prefetchEntries(keyCount int, getKey func(keyIndex int) indexKey) {
+func (t *rangeTable) prefetchEntries(keyCount int, getKey func(keyIndex int) indexKey) {
 	var lookups [PrefetchKeyCount]index.Lookup
 	active := lookups[:0]
 	for keyIndex := range min(keyCount, PrefetchKeyCount) {
 		next := getKey(keyIndex)
-		if storedRange := s.getRange(next.rangeID); storedRange != nil {
+		if storedRange := t.getRange(next.rangeID); storedRange != nil {
 			cpucache.Prefetch(storedRange)
 			active = append(active, index.Lookup{Table: &storedRange.table, Key: next.key})
 		}

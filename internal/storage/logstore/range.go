@@ -41,3 +41,12 @@ func (r *rangeIndex) putEntry(next *index.Entry, scratch *[]index.Entry) (replac
 	r.preparePageChange(next.Hash)
 	return r.table.PutEntry(next, r.keyCount.Load()+r.tombstoneCount, scratch)
 }
+
+// addCounts adds what accountRecord has counted in other.
+func (r *rangeIndex) addCounts(other *rangeIndex) {
+	r.keyCount.Add(other.keyCount.Load())
+	r.keyBytes.Add(other.keyBytes.Load())
+	r.tombstoneCount += other.tombstoneCount
+	r.deletionCount += other.deletionCount
+	r.latestTombstoneVersion = max(r.latestTombstoneVersion, other.latestTombstoneVersion)
+}

@@ -1,22 +1,18 @@
 package logstore
 
 import (
-	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
-	"iter"
 	"os"
 	"slices"
 	"strings"
 	"syscall"
 
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
-	"github.com/leasekv/leasekv/internal/storage/logstore/index"
 	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
@@ -179,168 +175,6 @@ func (s *Store) repairTail(written *segment, syncedOffset int64) error {
 		written.size, s.segmentBytes = size, s.segmentBytes-written.size+size
 	}
 	return err
-}
-
-// replaySegments applies the longest valid prefix of the log after the checkpoint, and returns its end.
-func (s *Store) replaySegments() (endAddress record.LogAddress, _ error) {
-	var reader record.Reader
-	var previous segmentSample
-	var batch replayedBatch
-	for index, replayed := range s.getSegmentsFrom(s.firstReplayedNumber) {
-		reader.ResetTo(replayed.file)
-		reader.ChunkBytes = sampleBytes
-		previousEnd, previousDigest := uint64(0), previous.digest
-		start, err := reader.ReadAfterOwner()
-		if err == nil {
-			err = start.DecodeIntegers(record.SegmentStartKind, &previousEnd)
-			_ = start.DecodeIntegers(record.SegmentStartKind, &previousEnd, &previousDigest) // Format 1 has no digest.
-		}
-		hasDiverged := previousDigest != previous.digest && endAddress.GetNumber() != s.lastDamagedNumber
-		if index == 0 && replayed.number != s.firstReplayedNumber || err == nil && index > 0 && (record.LogAddress(previousEnd) != endAddress || hasDiverged) {
-			break
-		}
-		if errors.Is(err, record.ErrInvalidRecord) {
-			var isApplied bool
-			if isApplied, err = s.replaySummary(replayed, cmp.Or(endAddress, replayed.getAddress(0)), &reader); !isApplied {
-				break
-			}
-		}
-		if err == nil {
-			endAddress, err = s.replaySegment(replayed, &reader, &batch)
-		}
-		if err != nil {
-			return 0, replayed.wrapError(reader.Offset, err)
-		}
-		previous, err = sampleSegment(replayed.file, int64(endAddress-replayed.getAddress(0)))
-		if err != nil {
-			return 0, err
-		}
-	}
-	return endAddress, nil
-}
-
-// replaySegment applies the valid batches that follow the start record, and returns their end.
-func (s *Store) replaySegment(replayed *segment, reader *record.Reader, batch *replayedBatch) (record.LogAddress, error) {
-	batch.segmentIndex = replayed.segmentIndex
-	if hint := s.readHint(replayed); hint != nil {
-		if hint.GetKind() == record.HintKind { // Otherwise truncateLog removes it, so that a downgrade does not replay it.
-			s.hintedNumber = replayed.number
-		}
-		return replayed.getAddress(replayed.size), s.applyHint(hint, batch)
-	}
-	reader.File, reader.ChunkBytes = &prefetchingReader{file: replayed.file, distance: 8 * record.ReadChunkBytes}, 0
-	for {
-		endAddress := replayed.getAddress(reader.Offset)
-		if err := s.readBatch(reader, replayed.segmentIndex, batch); err == nil {
-			s.replayBatch(batch)
-		} else if !errors.Is(err, record.ErrInvalidRecord) {
-			return 0, err
-		} else if isApplied, err := s.replaySummary(replayed, endAddress, reader); !isApplied || err != nil {
-			return endAddress, err
-		}
-	}
-}
-
-func (s *Store) replayBatch(batch *replayedBatch) {
-	entryIndex := 0
-	for header, entries := range batch.iterateUpdates() {
-		s.applyHeader(header)
-		for range entries {
-			s.replayEntry(batch.entries, entryIndex, batch.segmentIndex)
-			entryIndex++
-		}
-	}
-}
-
-// replayEntry is called with ascending values of index.
-func (s *Store) replayEntry(entries []rangeEntry, index, replayedSegmentIndex int) {
-	if remaining := entries[index:]; index%PrefetchKeyCount == 0 {
-		s.prefetchEntries(len(remaining), func(distance int) indexKey {
-			return indexKey{remaining[distance].rangeID, remaining[distance].GetFingerprint()}
-		})
-	}
-	// Replay applies a purge at once. In memory it took many steps, between which collection could move a tombstone.
-	next := &entries[index]
-	if isMove := record.Location(next.Location).GetSegmentIndex() != replayedSegmentIndex; !isMove || !s.isPurgedTombstone(next) {
-		s.putEntry(next.rangeID, next.Entry)
-	}
-}
-
-// prefetchingReader replaces the readahead that is disabled on segments.
-type prefetchingReader struct {
-	file disk.File
-	// distance is the number of bytes that are requested beyond each read.
-	distance, prefetchedOffset int64
-}
-
-func (r *prefetchingReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	// One call reads no more than the device's readahead limit.
-	for ; r.prefetchedOffset < offset+int64(len(buffer))+r.distance; r.prefetchedOffset += record.ReadChunkBytes / 2 {
-		r.file.Advise(disk.Prefetch, r.prefetchedOffset, record.ReadChunkBytes/2)
-	}
-	return r.file.ReadAt(buffer, offset)
-}
-
-// rangeEntry is an entry that replay has read and not applied yet.
-type rangeEntry struct {
-	rangeID topology.RangeID
-	index.Entry
-}
-
-// replayedBatch is a sequence of updates that replay applies as a whole.
-type replayedBatch struct {
-	segmentIndex int // Of the segment that has the updates.
-	headers      []record.UpdateHeader
-	entries      []rangeEntry
-}
-
-func (b *replayedBatch) iterateUpdates() iter.Seq2[*record.UpdateHeader, []rangeEntry] {
-	return func(yield func(*record.UpdateHeader, []rangeEntry) bool) {
-		entries := b.entries
-		for index := 0; index < len(b.headers) && yield(&b.headers[index], entries[:b.headers[index].WriteCount]); index++ {
-			entries = entries[b.headers[index].WriteCount:]
-		}
-	}
-}
-
-// readBatch replaces batch by the updates up to the next one that is not continued.
-func (s *Store) readBatch(reader *record.Reader, segmentIndex int, batch *replayedBatch) error {
-	batch.headers, batch.entries = batch.headers[:0], batch.entries[:0]
-	for len(batch.headers) == 0 || batch.headers[len(batch.headers)-1].IsContinued {
-		next, err := reader.ReadRecord()
-		if err != nil {
-			return err
-		}
-		header, err := next.DecodeUpdate()
-		if err != nil {
-			return err
-		}
-		batch.headers = append(batch.headers, header)
-		for range header.WriteCount {
-			replayed, err := s.readEntry(reader, segmentIndex)
-			if err != nil {
-				return err
-			}
-			batch.entries = append(batch.entries, replayed)
-		}
-	}
-	return nil
-}
-
-// readEntry reads a write or a move.
-func (s *Store) readEntry(reader *record.Reader, segmentIndex int) (result rangeEntry, _ error) {
-	offset := reader.Offset
-	next, err := reader.ReadRecord()
-	if err != nil {
-		return result, err
-	}
-	var write storage.Write
-	if result.rangeID = next.GetRangeID(); index.IsMoveRecord(next) {
-		result.Entry, err = index.DecodeEntry(next.GetBody())
-	} else if err = next.DecodeWrite(&write); err == nil {
-		result.Entry = newEntry(s.getFingerprint(write.Key), &write, record.NewLocation(segmentIndex, offset, len(next), write.Exists))
-	}
-	return result, err
 }
 
 // isDiscarded reports whether the segment is a part of the log that follows endAddress.

@@ -87,13 +87,12 @@ func NewOptions(memoryLimit int64) Options {
 // Store is a storage.Store on disk. The caller ensures that one process at a time opens its directory.
 // The lock order is purgeMutex, collector.mutex, syncMutex, writeMutex, batchMutex.
 type Store struct {
-	options      Options
-	fileSystem   disk.FileSystem
-	directory    string
-	hashKey      [2]uint64
-	cache        *cache.Cache
-	ranges       [topology.SlotCount]atomic.Pointer[rangeIndex]
-	rangeLimit   atomic.Uint32 // Above every range that has been written.
+	options    Options
+	fileSystem disk.FileSystem
+	directory  string
+	hashKey    [2]uint64
+	cache      *cache.Cache
+	rangeTable
 	segmentTable [record.MaxSegmentCount]atomic.Pointer[segment]
 	failure      atomic.Pointer[error]
 	// diskPrefetchCount is the number of further calls of PrefetchKeys that start disk reads.
@@ -113,19 +112,17 @@ type Store struct {
 	segments          []*segment // The log, ascending. The last one is active.
 	coldSegments      []*segment
 	lastSegmentNumber uint64
-	segmentLiveBytes  [record.MaxSegmentCount]int64
-	// liveBytes counts the records that the index refers to, and segmentBytes the files.
-	liveBytes, segmentBytes   int64
-	entryCount, metadataBytes int64
+	segmentBytes      int64
+	indexWriter
 	// firstReplayedNumber is the first segment that the durable checkpoint needs. Of the log, only earlier ones are collected.
-	firstReplayedNumber uint64
-	lastDamagedNumber   uint64 // Of a log segment with damage, which replay could not read.
+	firstReplayedNumber   uint64
+	lastDamagedNumber     uint64 // Of a log segment with damage, which replay could not read.
+	checkpointChangeCount int64  // The changeCount at the start of the durable checkpoint.
 	// cursorOpenTimes has the open cursors. slowCursorSeenAt is when one was last known to exceed slowCursorAge.
 	cursorOpenTimes  map[*cursor]time.Time
 	slowCursorSeenAt time.Time
 	recentWrites     decayingSum // In bytes.
 	writeBuffer      []byte
-	entryBuffer      []index.Entry
 	batchWrites      []batchWrite
 	logYielder       yielder
 
@@ -180,6 +177,7 @@ func Open(directory string, options Options) (*Store, error) {
 		repairs:  repairState{records: map[record.LogAddress]*replacement{}, fetchedBytes: semaphore.NewWeighted(maxFetchedBytes)},
 		failures: make(chan error, 1), backgroundRepairs: backgroundRepairs{semaphore: make(chan struct{}, maxConcurrentRepairCount)},
 	}
+	s.indexWriter.rangeTable = &s.rangeTable
 	for _, y := range []*yielder{&s.logYielder, &s.hintYielder, &s.summaries.yielder, &s.checkpointYielder, &s.purgeYielder, &s.collector.yielder} {
 		*y = s.newYielder()
 	}
@@ -242,16 +240,6 @@ func (s *Store) getFingerprint(key []byte) index.Fingerprint {
 	keyed := siphash.Hash(s.hashKey[0], s.hashKey[1], key)
 	return index.Fingerprint{Hash: storage.GetScanPosition(key)<<16 | keyed&0xffff | 1, Check: uint32(keyed >> 32)}
 }
-
-// getRange returns nil if the range is empty or rangeID is invalid.
-func (s *Store) getRange(rangeID topology.RangeID) *rangeIndex {
-	if rangeID >= topology.SlotCount {
-		return nil
-	}
-	return s.ranges[rangeID].Load()
-}
-
-func (s *Store) getRangeLimit() topology.RangeID { return topology.RangeID(s.rangeLimit.Load()) }
 
 func (s *Store) getFailure() error {
 	if failure := s.failure.Load(); failure != nil {

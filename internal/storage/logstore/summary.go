@@ -75,16 +75,16 @@ func (s *Store) inferSyncedAddress() (syncedAddress record.LogAddress) {
 	return syncedAddress
 }
 
-// replaySummary applies the summary record that continues the log at validEnd, and moves reader to its end.
+// decodeSummary adds the summary record that continues the log at validEnd, and moves the reader to its end.
 // It may repeat batches before validEnd, as replay does after a checkpoint.
-func (s *Store) replaySummary(damaged *segment, validEnd record.LogAddress, reader *record.Reader) (isApplied bool, _ error) {
+func (s *Store) decodeSummary(d *decodedSegment, validEnd record.LogAddress) (isDecoded bool, _ error) {
 	if !s.options.isSalvaging {
 		return false, nil
 	}
-	for next := range s.iterateSummary(damaged) {
-		if next.start <= validEnd && validEnd < next.end && next.end.GetNumber() == damaged.number {
-			s.lastDamagedNumber, reader.Offset, reader.Unread = damaged.number, int64(next.end-damaged.getAddress(0)), nil
-			return true, s.applyHint(next.encoded, &replayedBatch{segmentIndex: damaged.segmentIndex})
+	for next := range s.iterateSummary(d.source) {
+		if next.start <= validEnd && validEnd < next.end && next.end.GetNumber() == d.source.number {
+			d.isDamaged, d.reader.Offset, d.reader.Unread = true, int64(next.end-d.source.getAddress(0)), nil
+			return true, d.decodeHint(next.encoded)
 		}
 	}
 	return false, nil

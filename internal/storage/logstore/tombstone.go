@@ -4,25 +4,8 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/storage/logstore/index"
 	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
-
-// removeTombstones replaces the page of hash by one without the tombstones up to purgedVersion.
-func (s *Store) removeTombstones(storedRange *rangeIndex, hash, purgedVersion uint64) (nextHash uint64) {
-	current, kept := storedRange.table.GetPage(hash), s.entryBuffer[:0]
-	for candidate := range current.IterateEntries() {
-		if candidate.IsTombstoneUpTo(purgedVersion) {
-			s.accountRecord(storedRange, record.Location(candidate.Location), 0, 0)
-		} else {
-			kept = append(kept, candidate)
-		}
-	}
-	if s.entryBuffer = kept; len(kept) < current.UsedCount {
-		storedRange.table.RebuildPage(hash, kept)
-	}
-	return index.GetNextPageHash(hash, current.Depth)
-}
 
 // purgeOldTombstones removes the tombstones whose retention has ended.
 func (s *Store) purgeOldTombstones(now time.Time) (err error) {
@@ -98,11 +81,6 @@ func (s *Store) purgePage(rangeID topology.RangeID, storedRange *rangeIndex, has
 		return 0
 	}
 	return s.removeTombstones(storedRange, hash, purgedVersion)
-}
-
-func (s *Store) isPurgedTombstone(moved *rangeEntry) bool {
-	storedRange := s.getRange(moved.rangeID)
-	return storedRange != nil && moved.IsTombstoneUpTo(storedRange.tombstoneFloor.Load()) && storedRange.table.FindEntry(moved.GetFingerprint()) == nil
 }
 
 // purgeUpToFloors removes the tombstones that a floor covers, and returns the records with which replay repeats that.

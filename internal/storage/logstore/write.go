@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -162,7 +161,10 @@ func (s *Store) applyBatch(updates []storage.Update, writes []batchWrite, record
 	for updateIndex := range updates {
 		update := &updates[updateIndex]
 		header := newUpdateHeader(update)
-		s.applyHeader(&header)
+		if s.applyHeader(&header); header.IsClear {
+			s.checkpointSignal.notify()
+			s.collectionSignal.notify()
+		}
 		offset += int64(record.UpdateHeaderBytes + len(update.Metadata))
 		for index := range update.Writes {
 			if writeIndex%PrefetchKeyCount == 0 {
@@ -190,24 +192,6 @@ func newEntry(key index.Fingerprint, write *storage.Write, target record.Locatio
 	return index.Entry{Hash: key.Hash, Check: key.Check, Expiry: expiry, Location: uint64(target), Version: write.Version}
 }
 
-func (s *Store) getOrCreateRange(rangeID topology.RangeID) *rangeIndex {
-	storedRange := s.ranges[rangeID].Load()
-	if storedRange == nil {
-		storedRange = newRangeIndex()
-		s.ranges[rangeID].Store(storedRange)
-		s.rangeLimit.Store(uint32(max(s.getRangeLimit(), rangeID+1)))
-		s.metadataBytes += record.UpdateHeaderBytes
-	}
-	return storedRange
-}
-
-func (s *Store) putEntry(rangeID topology.RangeID, next index.Entry) (replaced record.Location) {
-	storedRange := s.getOrCreateRange(rangeID)
-	replaced = storedRange.putEntry(&next, &s.entryBuffer)
-	s.accountRecord(storedRange, replaced, record.Location(next.Location), next.Version)
-	return replaced
-}
-
 // putRecord updates the index and the cache. The cache's mutex keeps a miss between the two from adding a second item.
 func (s *Store) putRecord(rangeID topology.RangeID, next index.Entry, written record.Record) {
 	s.cache.Lock()
@@ -223,80 +207,4 @@ func (s *Store) identifyRecord(source record.Location) cache.RecordID {
 		return cache.RecordID{}
 	}
 	return cache.RecordID{Address: s.segmentTable[source.GetSegmentIndex()].Load().getAddress(source.GetOffset()), Size: source.GetSize()}
-}
-
-// accountRecord updates the counters after added, of that version, has replaced removed. Either may be zero.
-func (s *Store) accountRecord(storedRange *rangeIndex, removed, added record.Location, version uint64) {
-	var keyCountChange, keyBytesChange int64
-	account := func(changed record.Location, sign int64) {
-		if changed == 0 {
-			return
-		}
-		s.segmentLiveBytes[changed.GetSegmentIndex()] += sign * int64(changed.GetSize())
-		s.liveBytes += sign * int64(changed.GetSize())
-		s.entryCount += sign
-		if changed.IsTombstone() {
-			storedRange.tombstoneCount += sign
-		} else {
-			keyCountChange += sign
-			keyBytesChange += sign * int64(changed.GetSize())
-		}
-	}
-	account(removed, -1)
-	account(added, 1)
-	if keyCountChange != 0 {
-		storedRange.keyCount.Add(keyCountChange)
-	}
-	if keyBytesChange != 0 {
-		storedRange.keyBytes.Add(keyBytesChange)
-	}
-	if added.IsTombstone() && !removed.IsTombstone() {
-		storedRange.deletionCount++
-	}
-	if added.IsTombstone() {
-		storedRange.latestTombstoneVersion = max(storedRange.latestTombstoneVersion, version)
-		storedRange.lowestNewTombstoneVersion = min(storedRange.lowestNewTombstoneVersion, version)
-	}
-}
-
-// applyHeader changes the state in memory. It retains none of the header's memory.
-func (s *Store) applyHeader(header *record.UpdateHeader) {
-	if header.IsClear {
-		s.clearRange(header.RangeID)
-	}
-	if header.TombstoneFloor == 0 && header.State.Applied == (storage.Position{}) && header.State.Metadata == nil {
-		return
-	}
-	storedRange := s.getOrCreateRange(header.RangeID)
-	if header.TombstoneFloor > storedRange.tombstoneFloor.Load() {
-		storedRange.tombstoneFloor.Store(header.TombstoneFloor)
-	}
-	if header.PurgedVersion != 0 {
-		for hash := range storedRange.table.IteratePages(0) {
-			s.removeTombstones(storedRange, hash, header.PurgedVersion)
-		}
-	}
-	if header.State.Applied != (storage.Position{}) {
-		storedRange.state.Applied = header.State.Applied
-		storedRange.appliedTerm.Store(header.State.Applied.Term)
-	}
-	if header.State.Metadata != nil {
-		s.metadataBytes += int64(len(header.State.Metadata) - len(storedRange.state.Metadata))
-		storedRange.state.Metadata = bytes.Clone(header.State.Metadata)
-	}
-}
-
-func (s *Store) clearRange(rangeID topology.RangeID) {
-	storedRange := s.ranges[rangeID].Swap(nil)
-	if storedRange == nil {
-		return
-	}
-	for _, current := range storedRange.table.IteratePages(0) {
-		for removed := range current.IterateEntries() {
-			s.accountRecord(storedRange, record.Location(removed.Location), 0, 0)
-		}
-	}
-	s.metadataBytes -= int64(record.UpdateHeaderBytes + len(storedRange.state.Metadata))
-	s.checkpointSignal.notify()
-	s.collectionSignal.notify()
 }

@@ -61,6 +61,18 @@ func (t *Table) SetPages(pages []*Page) {
 	t.directory.Store(built)
 }
 
+// CoversAllHashes reports whether pages, with any depths, are valid for SetPages.
+func CoversAllHashes(pages []*Page) bool {
+	var hash uint64
+	for pageIndex, next := range pages {
+		if next.Depth > getMaxDepth(len(pages)) || hash<<next.Depth != 0 || hash == 0 && pageIndex > 0 {
+			return false
+		}
+		hash = GetNextPageHash(hash, next.Depth)
+	}
+	return hash == 0 && len(pages) > 0
+}
+
 // GetPage returns the page that covers hash.
 func (t *Table) GetPage(hash uint64) *Page { return t.directory.Load().getPage(hash) }
 
@@ -116,7 +128,7 @@ func (t *Table) canDoubleDirectory(entryCount int64) bool {
 	for range t.IteratePages(0) {
 		pageCount++
 	}
-	return current.depth < GetMaxDepth(pageCount/2) // A concurrent checkpoint misses the splits of the pages that it has written.
+	return current.depth < getMaxDepth(pageCount/2) // A concurrent checkpoint misses the splits of the pages that it has written.
 }
 
 // replacePage replaces the page of hash by one or two pages with entries, which it reorders.
@@ -152,8 +164,8 @@ func (t *Table) RebuildPage(hash uint64, entries []Entry) {
 	t.directory.Load().setPage(hash, NewPage(t.GetPage(hash).Depth, entries))
 }
 
-// GetMaxDepth bounds the directory of pageCount pages, which keeps a malformed depth from exhausting memory.
-func GetMaxDepth(pageCount int) uint8 {
+// getMaxDepth bounds the directory of pageCount pages, which keeps a malformed depth from exhausting memory.
+func getMaxDepth(pageCount int) uint8 {
 	const maxDepthExcess = 14
 	return uint8(min(bits.Len(uint(pageCount))+maxDepthExcess, MaxDepth))
 }

@@ -1,0 +1,192 @@
+package logstore
+
+import (
+	"cmp"
+	"errors"
+	"runtime"
+	"sync"
+
+	"github.com/leasekv/leasekv/internal/storage/logstore/record"
+)
+
+// maxOpenWorkerCount goroutines saturate a disk. It bounds the memory of the segments that are decoded and not applied yet.
+const maxOpenWorkerCount = 8
+
+func getOpenWorkerCount(taskCount int) int {
+	return min(runtime.GOMAXPROCS(0), maxOpenWorkerCount, taskCount)
+}
+
+// decodedSegment is the effect of a log segment on the index.
+type decodedSegment struct {
+	source *segment
+	reader record.Reader
+	batch  replayedBatch
+	// partitions has the updates in the order of the log, by range ID modulo its length.
+	partitions []replayedBatch
+	decoding   sync.WaitGroup
+
+	startErr, err               error // Of the start record, and of the rest.
+	previousEnd, previousDigest uint64
+	hasPreviousDigest           bool              // Format 1 has none.
+	endAddress                  record.LogAddress // Of the valid batches.
+	sample                      segmentSample     // Up to endAddress.
+	isHinted, isDamaged         bool
+}
+
+func (d *decodedSegment) addHeader(header record.UpdateHeader) {
+	partition := &d.partitions[int(header.RangeID)%len(d.partitions)]
+	header.WriteCount = 0 // The moves that follow a header belong to any range.
+	partition.headers = append(partition.headers, header)
+}
+
+func (d *decodedSegment) addEntry(added *rangeEntry) {
+	partition := &d.partitions[int(added.rangeID)%len(d.partitions)]
+	partition.entries = append(partition.entries, *added)
+	partition.headers[len(partition.headers)-1].WriteCount++
+}
+
+// replaySegments applies the longest valid prefix of the log after the checkpoint, and returns its end.
+// It decodes several segments concurrently, and applies each in concurrent partitions once it is known to continue the log.
+func (s *Store) replaySegments() (endAddress record.LogAddress, _ error) {
+	segments := s.getSegmentsFrom(s.firstReplayedNumber)
+	workerCount := getOpenWorkerCount(len(segments))
+	decoders, writers := make([]decodedSegment, workerCount), make([]indexWriter, workerCount)
+	startDecoding := func(index int) {
+		if d := &decoders[index%workerCount]; index < len(segments) {
+			d.decoding.Go(func() { s.decodeSegment(d, segments[index]) })
+		}
+	}
+	for index := range workerCount {
+		decoders[index].partitions, writers[index].rangeTable = make([]replayedBatch, workerCount), &s.rangeTable
+		startDecoding(index)
+	}
+	defer func() {
+		for index := range workerCount {
+			decoders[index].decoding.Wait()
+			s.addTotals(&writers[index])
+		}
+	}()
+	var previous segmentSample
+	for index, replayed := range segments {
+		d := &decoders[index%workerCount]
+		d.decoding.Wait()
+		hasDiverged := d.hasPreviousDigest && d.previousDigest != previous.digest && endAddress.GetNumber() != s.lastDamagedNumber
+		if index == 0 && replayed.number != s.firstReplayedNumber || d.startErr == nil && index > 0 && (record.LogAddress(d.previousEnd) != endAddress || hasDiverged) {
+			break
+		}
+		err := cmp.Or(d.startErr, d.err)
+		if errors.Is(d.startErr, record.ErrInvalidRecord) {
+			var isDecoded bool
+			if isDecoded, err = s.decodeSummary(d, cmp.Or(endAddress, replayed.getAddress(0))); !isDecoded {
+				break
+			} else if err == nil {
+				err = s.decodeContent(d)
+			}
+		}
+		if err != nil {
+			return 0, replayed.wrapError(d.reader.Offset, err)
+		}
+		s.applySegment(d, writers)
+		endAddress, previous = d.endAddress, d.sample
+		startDecoding(index + workerCount)
+	}
+	return endAddress, nil
+}
+
+// decodeSegment changes nothing but d, whose buffers it reuses.
+func (s *Store) decodeSegment(d *decodedSegment, source *segment) {
+	d.source, d.err, d.isHinted, d.isDamaged = source, nil, false, false
+	for index, partition := range d.partitions {
+		d.partitions[index] = replayedBatch{source.segmentIndex, append(partition.headers[:0], record.UpdateHeader{}), partition.entries[:0]}
+	}
+	d.reader.ResetTo(source.file)
+	d.reader.ChunkBytes = sampleBytes
+	var start record.Record
+	if start, d.startErr = d.reader.ReadAfterOwner(); d.startErr == nil {
+		d.startErr = start.DecodeIntegers(record.SegmentStartKind, &d.previousEnd)
+		d.hasPreviousDigest = start.DecodeIntegers(record.SegmentStartKind, &d.previousEnd, &d.previousDigest) == nil
+	}
+	if d.startErr == nil {
+		d.err = s.decodeContent(d)
+	}
+}
+
+// decodeContent decodes what follows the start record.
+func (s *Store) decodeContent(d *decodedSegment) (err error) {
+	if hint := s.readHint(d.source); hint != nil {
+		d.isHinted = hint.GetKind() == record.HintKind // Otherwise truncateLog removes it, so that a downgrade does not replay it.
+		d.endAddress, err = d.source.getAddress(d.source.size), d.decodeHint(hint)
+	} else {
+		err = s.decodeBatches(d)
+	}
+	if err == nil {
+		d.sample, err = sampleSegment(d.source.file, int64(d.endAddress-d.source.getAddress(0)))
+	}
+	return err
+}
+
+// decodeBatches ends at the first invalid batch that no summary replaces.
+func (s *Store) decodeBatches(d *decodedSegment) error {
+	d.reader.File, d.reader.ChunkBytes = &prefetchingReader{file: d.source.file, distance: 8 * record.ReadChunkBytes}, 0
+	for {
+		d.endAddress = d.source.getAddress(d.reader.Offset)
+		if err := s.readBatch(&d.reader, d.source.segmentIndex, &d.batch); errors.Is(err, record.ErrInvalidRecord) {
+			if isDecoded, err := s.decodeSummary(d, d.endAddress); !isDecoded || err != nil {
+				return err
+			}
+			continue
+		} else if err != nil {
+			return err
+		}
+		for header, entries := range d.batch.iterateUpdates() {
+			d.addHeader(*header)
+			for index := range entries {
+				d.addEntry(&entries[index])
+			}
+		}
+	}
+}
+
+func (s *Store) applySegment(d *decodedSegment, writers []indexWriter) {
+	var group sync.WaitGroup
+	for index := range writers {
+		group.Go(func() { writers[index].replayBatch(&d.partitions[index]) })
+	}
+	group.Wait()
+	if d.isHinted {
+		s.hintedNumber = d.source.number
+	}
+	if d.isDamaged {
+		s.lastDamagedNumber = d.source.number
+	}
+}
+
+func (w *indexWriter) replayBatch(batch *replayedBatch) {
+	entryIndex := 0
+	for header, entries := range batch.iterateUpdates() {
+		w.applyHeader(header)
+		for range entries {
+			w.replayEntry(batch.entries, entryIndex, batch.segmentIndex)
+			entryIndex++
+		}
+	}
+}
+
+// replayEntry is called with ascending values of index.
+func (w *indexWriter) replayEntry(entries []rangeEntry, index, replayedSegmentIndex int) {
+	if remaining := entries[index:]; index%PrefetchKeyCount == 0 {
+		w.prefetchEntries(len(remaining), func(distance int) indexKey {
+			return indexKey{remaining[distance].rangeID, remaining[distance].GetFingerprint()}
+		})
+	}
+	// Replay applies a purge at once. In memory it took many steps, between which collection could move a tombstone.
+	next := &entries[index]
+	if isMove := record.Location(next.Location).GetSegmentIndex() != replayedSegmentIndex; !isMove || !w.isPurgedTombstone(next) {
+		w.putEntry(next.rangeID, next.Entry)
+	}
+}
+
+func (w *indexWriter) isPurgedTombstone(moved *rangeEntry) bool {
+	storedRange := w.getRange(moved.rangeID)
+	return storedRange != nil && moved.IsTombstoneUpTo(storedRange.tombstoneFloor.Load()) && storedRange.table.FindEntry(moved.GetFingerprint()) == nil
+}
