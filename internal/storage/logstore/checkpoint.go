@@ -26,29 +26,6 @@ const (
 
 var errClosing = errors.New("the store is closing")
 
-// getCheckpointInterval returns the bytes of log between two checkpoints. It requires writeMutex.
-func (s *Store) getCheckpointInterval() int64 {
-	checkpointBytes := s.getCheckpointBytes()
-	return max(2*s.options.minSegmentBytes, checkpointBytes, min(8*checkpointBytes, s.liveBytes/8), s.getRecentBytes()/8)
-}
-
-func (s *Store) getCheckpointBytes() int64 { return s.entryCount*index.EntryBytes + s.metadataBytes }
-
-// countSealedBytes returns the size of the sealed log segments from firstNumber on. It requires writeMutex.
-func (s *Store) countSealedBytes(firstNumber uint64) int64 {
-	sealedBytes := -s.getActiveSegment().size
-	for _, counted := range s.getSegmentsFrom(firstNumber) {
-		sealedBytes += counted.size
-	}
-	return sealedBytes
-}
-
-func (s *Store) isCheckpointDue() bool {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	return s.countSealedBytes(s.firstReplayedNumber) >= s.getCheckpointInterval() || s.lastDamagedNumber >= s.firstReplayedNumber
-}
-
 func (s *Store) writeCheckpointIfDue() error {
 	if !s.hasSpace(s.options.DiskReserveBytes / 4) {
 		if err := s.removeCheckpointCopy(); err != nil {
@@ -80,11 +57,13 @@ type pacedWriter struct {
 	buffer    []byte
 	writeback writebackWindow
 	yielder   *yielder
+	// isAhead, unless nil, reports whether the writer should pause at offset.
+	isAhead func(offset int64) bool
 }
 
 // flushBuffer sleeps for as long as the disk took, which leaves half of the disk's time to the log and to reads.
 func (w *pacedWriter) flushBuffer() error {
-	const evictionBytes, maxSleepDuration = 16 * writebackBytes, 100 * time.Millisecond
+	const maxSleepDuration = 100 * time.Millisecond
 	if err := w.yielder.writeAt(w.file, w.buffer, w.offset); err != nil {
 		return err
 	}
@@ -95,16 +74,30 @@ func (w *pacedWriter) flushBuffer() error {
 	startedAt := time.Now()
 	err := w.writeback.advanceTo(w.file, alignToUnit(w.offset))
 	time.Sleep(min(time.Since(startedAt), maxSleepDuration))
-	if w.writeback.completedOffset >= evictionBytes {
-		w.file.Advise(disk.Evict, w.writeback.completedOffset-evictionBytes, evictionBytes)
+	if w.isAhead != nil && w.isAhead(w.offset) {
+		time.Sleep(idleStepInterval - time.Since(startedAt))
 	}
+	evictBefore(w.file, w.writeback.completedOffset)
 	return err
+}
+
+// evictBefore drops the last units of a sequential transfer from the page cache.
+func evictBefore(file disk.File, offset int64) {
+	const evictionBytes = 16 * writebackBytes
+	if offset >= evictionBytes {
+		file.Advise(disk.Evict, offset-evictionBytes, evictionBytes)
+	}
 }
 
 // writeCheckpoint has one caller at a time. The segment firstReplayedNumber was active before the call.
 func (s *Store) writeCheckpoint(firstReplayedNumber uint64) error {
-	if err := s.removeCheckpointCopy(); err != nil {
-		return err
+	s.writeMutex.Lock()
+	changeCount, checkpointBytes := s.changeCount, s.getCheckpointBytes()
+	s.writeMutex.Unlock()
+	if !s.hasSpace(2*checkpointBytes + s.options.DiskReserveBytes) {
+		if err := s.removeCheckpointCopy(); err != nil {
+			return err
+		}
 	}
 	path := s.getPath(checkpointName)
 	file, err := s.fileSystem.OpenFile(path+disk.TemporarySuffix, os.O_CREATE|os.O_TRUNC)
@@ -112,7 +105,7 @@ func (s *Store) writeCheckpoint(firstReplayedNumber uint64) error {
 		return err
 	}
 	defer file.Close()
-	writer := pacedWriter{file: file, buffer: s.checkpointBuffer[:0], yielder: &s.checkpointYielder}
+	writer := s.newCheckpointWriter(file)
 	writer.buffer = record.AppendIntegerRecord(writer.buffer, record.CheckpointStartKind, record.FormatVersion, s.hashKey[0], s.hashKey[1], firstReplayedNumber)
 	s.purgeMutex.Lock() // Replay does not repeat a purge that was logged before firstReplayedNumber, so that must end first.
 	writer.buffer, err = s.appendManifest(s.appendOwner(writer.buffer))
@@ -133,8 +126,12 @@ func (s *Store) writeCheckpoint(firstReplayedNumber uint64) error {
 	if err := errors.Join(writer.flushBuffer(), s.syncLog(), s.fileSystem.SyncDirectory(s.directory)); err != nil {
 		return err
 	}
+	if err := s.removeCheckpointCopy(); err != nil {
+		return err
+	}
 	// Otherwise the rename would free the previous checkpoint under the directory's lock, which a new segment needs.
-	if previous, err := s.fileSystem.OpenFile(path, 0); err == nil {
+	previous, previousErr := s.fileSystem.OpenFile(path, 0)
+	if previousErr == nil {
 		defer previous.Close()
 	}
 	if err := disk.PublishFile(s.fileSystem, file, path+disk.TemporarySuffix, path); err != nil {
@@ -145,11 +142,14 @@ func (s *Store) writeCheckpoint(firstReplayedNumber uint64) error {
 	// syncMutex keeps a running Sync from using a segment that becomes collectable.
 	s.syncMutex.Lock()
 	s.writeMutex.Lock()
-	s.firstReplayedNumber = firstReplayedNumber
+	s.firstReplayedNumber, s.checkpointChangeCount = firstReplayedNumber, changeCount
 	s.writeMutex.Unlock()
 	s.syncMutex.Unlock()
 	s.collectionSignal.notify()
-	return s.removeHints(0, func(number uint64) bool { return number < firstReplayedNumber })
+	if err := s.removeHints(0, func(number uint64) bool { return number < firstReplayedNumber }); err != nil || previousErr != nil {
+		return err
+	}
+	return s.truncateGradually(previous)
 }
 
 func (s *Store) writeRange(writer *pacedWriter, rangeID topology.RangeID) error {

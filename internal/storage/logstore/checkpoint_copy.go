@@ -11,7 +11,7 @@ import (
 
 // checkpointCopyName is a copy of the checkpoint, for Salvage. The segments cannot replace it: collection deletes
 // metadata and purged tombstones, and may keep the values that those had deleted.
-// The copy is deleted before the next checkpoint is written, so it uses only the space that is reserved for that.
+// The copy is deleted before the next checkpoint is published, or before that is written if space is short.
 const checkpointCopyName = "index.copy"
 
 func (o Options) getCheckpointName() string {
@@ -36,7 +36,18 @@ func (s *Store) sampleFile(name string) (sample segmentSample) {
 
 func (s *Store) removeCheckpointCopy() error {
 	s.checkpointCopyBytes.Store(0)
-	return s.removeIfExists(checkpointCopyName)
+	path := s.getPath(checkpointCopyName)
+	file, err := s.fileSystem.OpenFile(path, 0)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := disk.RemoveFile(s.fileSystem, path); err != nil {
+		return err
+	}
+	return s.truncateGradually(file)
 }
 
 // copyCheckpointIfDue has the same caller as writeCheckpoint.
@@ -71,14 +82,15 @@ func (s *Store) copyCheckpoint(size int64) error {
 	}
 	defer source.Close()
 	defer source.Advise(disk.Evict, 0, 0)
+	source.Advise(disk.DisableReadahead, 0, 0) // Its bursts of megabytes would delay the reads of keys.
 	temporaryPath := s.getPath(checkpointName + disk.TemporarySuffix)
 	target, err := s.fileSystem.OpenFile(temporaryPath, os.O_CREATE|os.O_TRUNC)
 	if err != nil {
 		return err
 	}
 	defer target.Close()
-	reader := record.Reader{File: source, MaxRecordBytes: size, ChunkBytes: yieldBytes}
-	writer := pacedWriter{file: target, buffer: s.checkpointBuffer[:0], yielder: &s.checkpointYielder}
+	reader := record.Reader{File: &prefetchingReader{file: source}, MaxRecordBytes: size, ChunkBytes: yieldBytes}
+	writer := s.newCheckpointWriter(target)
 	for reader.Offset < size {
 		next, err := reader.ReadRecord()
 		if err != nil {
@@ -93,6 +105,7 @@ func (s *Store) copyCheckpoint(size int64) error {
 		if err := writer.flushBuffer(); err != nil {
 			return err
 		}
+		evictBefore(source, writer.offset)
 	}
 	s.checkpointCopyBytes.Store(size)
 	return disk.PublishFile(s.fileSystem, target, temporaryPath, s.getPath(checkpointCopyName))

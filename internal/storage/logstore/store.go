@@ -89,6 +89,7 @@ func NewOptions(memoryLimit int64) Options {
 type Store struct {
 	options    Options
 	fileSystem disk.FileSystem
+	hasWorkers bool // It is false during Open, whose work is not paced.
 	directory  string
 	hashKey    [2]uint64
 	cache      *cache.Cache
@@ -190,7 +191,7 @@ func Open(directory string, options Options) (*Store, error) {
 	}
 	s.divideSharedMemory(s.entryCount)
 	s.usage.InitialIndexBytes = s.GetUsage().IndexBytes
-	if !options.isManual {
+	if s.hasWorkers = !options.isManual; s.hasWorkers {
 		s.startWorker("writeback", s.writebackSignal, func() error { return s.writeBackLog(syncIntervalBytes) })
 		s.startWorker("write hints", s.hintSignal, s.writeHintsIfDue)
 		s.startWorker("write summaries", s.summarySignal, s.writeSummaries)
