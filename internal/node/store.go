@@ -21,7 +21,6 @@ const garbagePercent = 400
 func limitMemory(memoryLimit int64) {
 	debug.SetGCPercent(garbagePercent)
 	debug.SetMemoryLimit(capacity.Limits{MemoryBytes: memoryLimit}.GetHeapBytes())
-	heapfault.PopulateAfterEachCollection()
 }
 
 // openStore starts with an empty store if the existing one is corrupt and other voters have its data.
@@ -50,6 +49,7 @@ func (s *server) openStore(ctx context.Context) (func() error, error) {
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
+	heapfault.PopulateAfterEachCollection() // Before Open, it would double the page faults of loading the index.
 	s.adminRoutes = append(s.adminRoutes, newRecordsRoute(store, path), s.newRangeSizesRoute())
 	s.store, s.capacity.getStoreUsage, s.capacity.stopped = store, store.GetUsage, make(chan struct{})
 	s.capacity.getRangeSizes, s.capacity.interruptions = store.GetRangeSizes, make(chan struct{}, 1)
