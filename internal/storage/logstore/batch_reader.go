@@ -80,7 +80,7 @@ func (s *Store) readEntry(reader *record.Reader, segmentIndex int) (result range
 	}
 	var write storage.Write
 	if result.rangeID = next.GetRangeID(); index.IsMoveRecord(next) {
-		result.Entry, err = index.DecodeEntry(next.GetBody())
+		err = result.DecodeFrom(next.GetBody())
 	} else if err = next.DecodeWrite(&write); err == nil {
 		result.Entry = newEntry(s.getFingerprint(write.Key), &write, record.NewLocation(segmentIndex, offset, len(next), write.Exists))
 	}

@@ -55,6 +55,13 @@ func readCheckpointHeader(reader *record.Reader) (header checkpointHeader, _ err
 	return header, err
 }
 
+const (
+	// partOverlapBytes after a part are read with it. They have the header of its last record, and usually the rest.
+	partOverlapBytes = 8 * disk.BlockBytes
+	// minWorkerPartCount keeps the goroutines' buffers small beside the index.
+	minWorkerPartCount = 8
+)
+
 // checkpointLoader reads a checkpoint in parts of partBytes, concurrently. A part has the records that start in it.
 type checkpointLoader struct {
 	file, directFile     disk.File
@@ -121,10 +128,10 @@ func (l *checkpointLoader) loadParts(startOffset int64, totals *indexWriter) {
 	}
 	l.parts[0].startOffset <- startOffset
 	var group sync.WaitGroup
-	writers := make([]indexWriter, min(2*getOpenWorkerCount(len(l.parts)), len(l.parts))) // Half of them wait for the disk.
+	writers := make([]indexWriter, 2*getOpenWorkerCount(len(l.parts)/minWorkerPartCount/2)+1) // Half of them wait for the disk.
 	for writerIndex := range writers {
 		group.Go(func() {
-			buffer := disk.NewAlignedBuffer(int(min(l.partBytes, l.fileBytes)) + disk.BlockBytes) // The last record's size may follow the part.
+			buffer := disk.NewAlignedBuffer(int(min(l.partBytes, l.fileBytes)) + partOverlapBytes)
 			for partIndex := l.takenCount.Add(1) - 1; partIndex < int64(len(l.parts)); partIndex = l.takenCount.Add(1) - 1 {
 				l.loadPart(partIndex, buffer, &writers[writerIndex])
 			}
@@ -184,14 +191,14 @@ func (w *indexWriter) loadPage(encodedPage record.Record, run *pageRun) error {
 	if len(body)%index.EntryBytes != 1 {
 		return encodedPage.NewFormatError("a page")
 	}
-	w.entryBuffer = w.entryBuffer[:0]
-	for encoded := body[1:]; len(encoded) > 0; encoded = encoded[index.EntryBytes:] {
-		e, err := index.DecodeEntry(encoded)
-		if err != nil {
+	entryCount := len(body) / index.EntryBytes
+	w.entryBuffer = slices.Grow(w.entryBuffer[:0], entryCount)[:entryCount]
+	for entryIndex := range w.entryBuffer {
+		e := &w.entryBuffer[entryIndex]
+		if err := e.DecodeFrom(body[1+entryIndex*index.EntryBytes:]); err != nil {
 			return err
 		}
 		w.accountRecord(run.counts, 0, record.Location(e.Location), e.Version)
-		w.entryBuffer = append(w.entryBuffer, e)
 	}
 	run.pages = append(run.pages, index.NewPage(body[0], w.entryBuffer))
 	return nil

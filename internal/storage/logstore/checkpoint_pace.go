@@ -14,10 +14,8 @@ const (
 	minReplayedChangeCount = 4 << 20
 	// A checkpoint, and then its copy, each take 1/checkpointSpeedup of the interval, unless that needs less than a unit per idleStepInterval.
 	checkpointSpeedup = 8
-	// The first unpacedCheckpointBytes of a checkpoint are too few to delay reads.
-	unpacedCheckpointBytes = 16 << 20
-	// truncationBytes of an obsolete checkpoint are freed per idleStepInterval.
-	truncationBytes = 8 << 20
+	// burstSegmentCount segments of the minimum size are written or freed without a pause. They are too small to delay reads.
+	burstSegmentCount = 8
 )
 
 // getCheckpointInterval returns the bytes of log between two checkpoints. It requires writeMutex.
@@ -57,7 +55,7 @@ func (s *Store) isCheckpointDue() bool {
 func (s *Store) newCheckpointWriter(file disk.File) pacedWriter {
 	initialRatio := -1.0
 	return pacedWriter{file: file, buffer: s.checkpointBuffer[:0], yielder: &s.checkpointYielder, isAhead: func(offset int64) bool {
-		if offset < unpacedCheckpointBytes || !s.hasWorkers || s.availableBytes.Load() < s.options.DiskReserveBytes {
+		if offset < burstSegmentCount*s.options.minSegmentBytes || !s.hasWorkers || s.availableBytes.Load() < s.options.DiskReserveBytes {
 			return false
 		}
 		s.writeMutex.Lock()
@@ -74,9 +72,11 @@ func (s *Store) newCheckpointWriter(file disk.File) pacedWriter {
 // truncateGradually frees a file whose removal is durable. Freeing gigabytes at once delays every sync of the file system.
 func (s *Store) truncateGradually(removed disk.File) error {
 	size, err := removed.GetSize()
-	for size -= truncationBytes; size > 0 && err == nil && s.hasWorkers && !s.isClosing(); size -= truncationBytes {
-		err = removed.Truncate(size)
-		time.Sleep(idleStepInterval)
+	burstBytes := burstSegmentCount * s.options.minSegmentBytes
+	for size -= burstBytes; size > 0 && err == nil && !s.isClosing(); size -= burstBytes {
+		if err = removed.Truncate(size); s.hasWorkers {
+			time.Sleep(idleStepInterval)
+		}
 	}
 	return err
 }

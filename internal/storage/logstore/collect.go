@@ -300,6 +300,7 @@ func (s *Store) applyMoves(moves []move) error {
 		s.segmentLiveBytes[pending.target.GetSegmentIndex()] += int64(pending.source.GetSize())
 		buffer = index.AppendMove(buffer, pending.rangeID, found)
 		header.WriteCount++
+		s.changeCount++
 	}
 	if s.writeBuffer = buffer; err == nil {
 		header.AppendTo(buffer[:0])

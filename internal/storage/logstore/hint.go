@@ -149,7 +149,7 @@ func (d *decodedSegment) decodeHint(hint record.Record) error {
 		next, err := reader.ReadRecord()
 		if err == nil && index.IsMoveRecord(next) {
 			moved := rangeEntry{rangeID: next.GetRangeID()}
-			moved.Entry, err = index.DecodeEntry(next.GetBody())
+			err = moved.DecodeFrom(next.GetBody())
 			d.addEntry(&moved)
 		} else if err == nil {
 			var header record.UpdateHeader

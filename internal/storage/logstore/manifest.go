@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage/disk"
 	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
@@ -113,10 +114,25 @@ func (s *Store) prepareSamples(listed manifest) error {
 
 // findLiveEndOffsets returns the end of the last live record of each segment index. A cold segment is durable up to there.
 func (s *Store) findLiveEndOffsets() []int64 {
-	endOffsets := make([]int64, record.MaxSegmentCount)
-	for next := range s.iterateAllEntries() {
-		live := record.Location(next.Location)
-		endOffsets[live.GetSegmentIndex()] = max(endOffsets[live.GetSegmentIndex()], live.GetOffset()+int64(live.GetSize()))
+	endOffsets, workerCount := make([]int64, record.MaxSegmentCount), getOpenWorkerCount(int(s.getRangeLimit()))
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for firstID := range topology.RangeID(workerCount) {
+		group.Go(func() {
+			found := make([]int32, record.MaxSegmentCount)
+			for rangeID := firstID; rangeID < s.getRangeLimit(); rangeID += topology.RangeID(workerCount) {
+				for next := range s.iterateRangeEntries(rangeID) {
+					live := record.Location(next.Location)
+					found[live.GetSegmentIndex()] = max(found[live.GetSegmentIndex()], int32(live.GetOffset())+int32(live.GetSize()))
+				}
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for segmentIndex, offset := range found {
+				endOffsets[segmentIndex] = max(endOffsets[segmentIndex], int64(offset))
+			}
+		})
 	}
+	group.Wait()
 	return endOffsets
 }

@@ -9,11 +9,15 @@ import (
 	"syscall"
 
 	"github.com/dchest/siphash"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/disk"
 	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
+
+// maxConcurrentFileCount files are checked at a time. A store of 300 GB has 7,000.
+const maxConcurrentFileCount = 16
 
 // appendOwner appends the record that binds a file to this store.
 func (s *Store) appendOwner(buffer []byte) []byte {
@@ -56,20 +60,28 @@ func CheckOwner(directory string, options Options) error {
 	if index := slices.Index(names, options.getCheckpointName()); index > 0 {
 		names[0], names[index] = names[index], names[0]
 	}
-	check := ownerCheck{InstanceCheck: storage.InstanceCheck{Ownership: options.Ownership}, reader: record.Reader{ChunkBytes: sampleBytes}, options: options}
-	var damage error
-	for _, name := range names {
-		if _, isSegment := parseSegmentName(name); !isSegment && !isRedundantFile(name) && name != options.getCheckpointName() && name != syncMarkName && name != damageReportName {
-			continue // The store never reads it.
-		}
+	names = slices.DeleteFunc(names, func(name string) bool { // The store never reads these.
+		_, isSegment := parseSegmentName(name)
+		return !isSegment && !isRedundantFile(name) && name != options.getCheckpointName() && name != syncMarkName && name != damageReportName
+	})
+	check := ownerCheck{InstanceCheck: storage.InstanceCheck{Ownership: options.Ownership}, options: options}
+	results := make([]error, len(names))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentFileCount)
+	for index, name := range names {
 		path := filepath.Join(directory, name)
-		file, err := options.getFileSystem().OpenFile(path, 0)
-		if err != nil {
-			return err
+		if check.manifest == nil {
+			results[index] = check.checkPath(path)
+			continue
 		}
-		err = errors.Join(check.checkContent(path, file), file.Close())
+		independent := check // The checkpoint has set all state that files share.
+		group.Go(func() error { results[index] = independent.checkPath(path); return nil })
+	}
+	_ = group.Wait() // results has the errors.
+	var damage error
+	for index, err := range results {
 		if errors.Is(err, storage.ErrCorrupt) {
-			damage = fmt.Errorf("%s: %w", path, err)
+			damage = fmt.Errorf("%s: %w", filepath.Join(directory, names[index]), err)
 		} else if err != nil {
 			return err
 		}
@@ -77,8 +89,17 @@ func CheckOwner(directory string, options Options) error {
 	return damage
 }
 
+func (c *ownerCheck) checkPath(path string) error {
+	file, err := c.options.getFileSystem().OpenFile(path, 0)
+	if err != nil {
+		return err
+	}
+	file.Advise(disk.DisableReadahead, 0, 0)
+	c.reader = record.Reader{File: file, ChunkBytes: disk.BlockBytes}
+	return errors.Join(c.checkContent(path, file), file.Close())
+}
+
 func (c *ownerCheck) checkContent(path string, file disk.File) error {
-	c.reader.ResetTo(file)
 	name := filepath.Base(path)
 	if name == c.options.getCheckpointName() {
 		return c.checkCheckpoint(path)

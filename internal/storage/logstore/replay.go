@@ -22,8 +22,8 @@ type decodedSegment struct {
 	reader record.Reader
 	batch  replayedBatch
 	// partitions has the updates in the order of the log, by range ID modulo its length.
-	partitions []replayedBatch
-	decoding   sync.WaitGroup
+	partitions         []replayedBatch
+	decoding, applying sync.WaitGroup
 
 	startErr, err               error // Of the start record, and of the rest.
 	previousEnd, previousDigest uint64
@@ -50,22 +50,18 @@ func (d *decodedSegment) addEntry(added *rangeEntry) {
 func (s *Store) replaySegments() (endAddress record.LogAddress, _ error) {
 	segments := s.getSegmentsFrom(s.firstReplayedNumber)
 	workerCount := getOpenWorkerCount(len(segments))
-	decoders, writers := make([]decodedSegment, workerCount), make([]indexWriter, workerCount)
+	decoders, appliers := make([]decodedSegment, workerCount), s.startAppliers(workerCount)
+	defer appliers.awaitTotals(&s.indexWriter)
 	startDecoding := func(index int) {
 		if d := &decoders[index%workerCount]; index < len(segments) {
 			d.decoding.Go(func() { s.decodeSegment(d, segments[index]) })
 		}
 	}
-	for index := range workerCount {
-		decoders[index].partitions, writers[index].rangeTable = make([]replayedBatch, workerCount), &s.rangeTable
+	for index := range decoders {
+		decoders[index].partitions = make([]replayedBatch, workerCount)
 		startDecoding(index)
+		defer decoders[index].decoding.Wait()
 	}
-	defer func() {
-		for index := range workerCount {
-			decoders[index].decoding.Wait()
-			s.addTotals(&writers[index])
-		}
-	}()
 	var previous segmentSample
 	for index, replayed := range segments {
 		d := &decoders[index%workerCount]
@@ -86,7 +82,13 @@ func (s *Store) replaySegments() (endAddress record.LogAddress, _ error) {
 		if err != nil {
 			return 0, replayed.wrapError(d.reader.Offset, err)
 		}
-		s.applySegment(d, writers)
+		if d.isHinted {
+			s.hintedNumber = replayed.number
+		}
+		if d.isDamaged {
+			s.lastDamagedNumber = replayed.number
+		}
+		appliers.queueSegment(d)
 		endAddress, previous = d.endAddress, d.sample
 		startDecoding(index + workerCount)
 	}
@@ -95,6 +97,7 @@ func (s *Store) replaySegments() (endAddress record.LogAddress, _ error) {
 
 // decodeSegment changes nothing but d, whose buffers it reuses.
 func (s *Store) decodeSegment(d *decodedSegment, source *segment) {
+	d.applying.Wait()
 	d.source, d.err, d.isHinted, d.isDamaged = source, nil, false, false
 	for index, partition := range d.partitions {
 		d.partitions[index] = replayedBatch{source.segmentIndex, append(partition.headers[:0], record.UpdateHeader{}), partition.entries[:0]}
@@ -147,17 +150,42 @@ func (s *Store) decodeBatches(d *decodedSegment) error {
 	}
 }
 
-func (s *Store) applySegment(d *decodedSegment, writers []indexWriter) {
-	var group sync.WaitGroup
-	for index := range writers {
-		group.Go(func() { writers[index].replayBatch(&d.partitions[index]) })
+// segmentAppliers has a goroutine for each partition, which applies the segments in order.
+type segmentAppliers struct {
+	queues  []chan *decodedSegment
+	writers []indexWriter
+	group   sync.WaitGroup
+}
+
+func (s *Store) startAppliers(partitionCount int) *segmentAppliers {
+	a := &segmentAppliers{queues: make([]chan *decodedSegment, partitionCount), writers: make([]indexWriter, partitionCount)}
+	for index := range partitionCount {
+		a.queues[index], a.writers[index].rangeTable = make(chan *decodedSegment, partitionCount), &s.rangeTable
+		a.group.Go(func() {
+			for d := range a.queues[index] {
+				a.writers[index].replayBatch(&d.partitions[index])
+				d.applying.Done()
+			}
+		})
 	}
-	group.Wait()
-	if d.isHinted {
-		s.hintedNumber = d.source.number
+	return a
+}
+
+func (a *segmentAppliers) queueSegment(d *decodedSegment) {
+	d.applying.Add(len(a.queues))
+	for _, queue := range a.queues {
+		queue <- d
 	}
-	if d.isDamaged {
-		s.lastDamagedNumber = d.source.number
+}
+
+// awaitTotals ends the goroutines once they have applied every queued segment.
+func (a *segmentAppliers) awaitTotals(totals *indexWriter) {
+	for _, queue := range a.queues {
+		close(queue)
+	}
+	a.group.Wait()
+	for index := range a.writers {
+		totals.addTotals(&a.writers[index])
 	}
 }
 

@@ -37,7 +37,8 @@ func searchRetainedStore(ctx context.Context, directory string, id RecordID) (fo
 	visitFileRecords(ctx, filepath.Join(directory, checkpointName), 0, func(next record.Record) bool {
 		if next.GetKind() == record.PageKind && next.GetRangeID() == id.Range && len(next.GetBody())%index.EntryBytes == 1 {
 			for encoded := range slices.Chunk(next.GetBody()[1:], index.EntryBytes) {
-				if e, err := index.DecodeEntry(encoded); err == nil && id.matchesEntry(&e) {
+				var e index.Entry
+				if e.DecodeFrom(encoded) == nil && id.matchesEntry(&e) {
 					source = record.Location(e.Location)
 				}
 			}

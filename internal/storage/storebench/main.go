@@ -9,7 +9,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/capacity"
 	"github.com/leasekv/leasekv/internal/storage/logstore"
 )
@@ -19,7 +18,7 @@ type options struct {
 	keyCount, valueBytes, rangeCount int
 	memoryBytes                      int64
 	overwriteCount                   int
-	isZipf                           bool
+	isZipf, shouldEvict              bool
 	pacedDuration, pauseDuration     time.Duration
 	writeRate, checkRate             int
 }
@@ -32,10 +31,11 @@ func main() {
 	flag.IntVar(&parsed.rangeCount, "ranges", 164, "number of ranges")
 	memoryMiB := flag.Int64("memory-mib", 2048, "memory_limit, which is divided as a node divides it")
 	flag.IntVar(&parsed.overwriteCount, "overwrites", 2, "random writes per key after the load")
-	flag.BoolVar(&parsed.isZipf, "zipf", false, "choose written keys by Zipf 1.01 instead of uniformly")
+	flag.BoolVar(&parsed.isZipf, "zipf", false, "choose written and checked keys by Zipf 1.01 instead of uniformly")
+	flag.BoolVar(&parsed.shouldEvict, "evict", false, "evict the files from the page cache every second of the paced load")
 	flag.DurationVar(&parsed.pacedDuration, "paced", 20*time.Second, "duration of the load at write-rate and check-rate")
 	flag.IntVar(&parsed.writeRate, "write-rate", 2400, "writes/s of the paced load, at least 100; every Apply takes a hundredth of it")
-	flag.IntVar(&parsed.checkRate, "check-rate", 1000, "checks/s of the paced load, a multiple of 1,000; a check reads three uniform keys")
+	flag.IntVar(&parsed.checkRate, "check-rate", 1000, "checks/s of the paced load; a check reads three keys")
 	flag.DurationVar(&parsed.pauseDuration, "pause", 0, "pause of the writes in the middle of the paced load, after which they catch up at twice write-rate")
 	flag.Parse()
 	parsed.memoryBytes = *memoryMiB << 20
@@ -45,7 +45,7 @@ func main() {
 	}
 }
 
-func (o options) openStore() (storage.Store, error) {
+func (o options) openStore() (*logstore.Store, error) {
 	return logstore.Open(o.directory, logstore.NewOptions(o.memoryBytes))
 }
 
@@ -53,8 +53,8 @@ func runBenchmark(parsed options) (err error) {
 	if parsed.keyCount < 1 || parsed.rangeCount < 1 || parsed.valueBytes < 16 {
 		return fmt.Errorf("keys is %d, ranges %d and value-bytes %d, expected at least 1, 1 and 16", parsed.keyCount, parsed.rangeCount, parsed.valueBytes)
 	}
-	if parsed.writeRate < batchesPerSecond || parsed.checkRate < checkGroupsPerSecond {
-		return fmt.Errorf("write-rate is %d and check-rate %d, expected at least %d and %d", parsed.writeRate, parsed.checkRate, batchesPerSecond, checkGroupsPerSecond)
+	if parsed.writeRate < batchesPerSecond || parsed.checkRate < 1 {
+		return fmt.Errorf("write-rate is %d and check-rate %d, expected at least %d and 1", parsed.writeRate, parsed.checkRate, batchesPerSecond)
 	}
 	debug.SetMemoryLimit(capacity.Limits{MemoryBytes: parsed.memoryBytes}.GetHeapBytes())
 	if parsed.directory, err = os.MkdirTemp(parsed.directory, "storebench-"); err != nil {

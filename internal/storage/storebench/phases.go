@@ -13,14 +13,15 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/logstore"
 )
 
 // benchmark writes values that begin with their key's index and their version, and verifies every read.
 type benchmark struct {
 	options
-	store             storage.Store
+	store             *logstore.Store
 	random            *rand.Rand
-	zipf              *rand.Zipf
+	chooseWrittenKey  func() int
 	updates           []storage.Update
 	version           uint64
 	slowestOpenCursor time.Duration
@@ -31,7 +32,7 @@ type benchmark struct {
 func newBenchmark(parsed options) *benchmark {
 	source := rand.NewChaCha8([32]byte{})
 	b := &benchmark{options: parsed, random: rand.New(source), versions: make([]atomic.Uint32, parsed.keyCount)}
-	b.zipf = rand.NewZipf(b.random, 1.01, 1, uint64(parsed.keyCount-1))
+	b.chooseWrittenKey = b.newKeyChooser(0)
 	for range parsed.writeRate / batchesPerSecond {
 		value := make([]byte, parsed.valueBytes)
 		_, _ = source.Read(value) // It never fails.
@@ -48,11 +49,14 @@ func (b *benchmark) getRangeID(keyIndex int) topology.RangeID {
 	return topology.RangeID(keyIndex % b.rangeCount)
 }
 
-func (b *benchmark) chooseWrittenKey() int {
-	if b.isZipf { // The multiplier is prime, so popular keys are spread over the order of the load.
-		return int(b.zipf.Uint64() * 2654435761 % uint64(b.keyCount))
+func (b *benchmark) newKeyChooser(seed uint64) func() int {
+	random := rand.New(rand.NewPCG(seed, 0))
+	if !b.isZipf {
+		return func() int { return random.IntN(b.keyCount) }
 	}
-	return b.random.IntN(b.keyCount)
+	zipf := rand.NewZipf(random, 1.01, 1, uint64(b.keyCount-1))
+	// The multiplier is prime, so popular keys are spread over the order of the load.
+	return func() int { return int(zipf.Uint64() * 2654435761 % uint64(b.keyCount)) }
 }
 
 func (b *benchmark) applyBatch(chooseKey func() int) error {

@@ -64,3 +64,17 @@ func evictFiles(directory string) error {
 	}
 	return nil
 }
+
+// evictSegments stands for a page cache that is small beside the data. It spreads its work over duration.
+func evictSegments(directory string, duration time.Duration) {
+	paths := listFiles(directory)
+	for _, path := range paths {
+		if file, err := (disk.OS{}).OpenFile(path, 0); err == nil { // The store may have deleted the file.
+			if info, err := os.Stat(path); err == nil && time.Since(info.ModTime()) > duration {
+				file.Advise(disk.Evict, 0, 0)
+			}
+			_ = file.Close() // Nothing was written.
+		}
+		time.Sleep(duration / time.Duration(len(paths)))
+	}
+}

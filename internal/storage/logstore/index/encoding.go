@@ -29,12 +29,13 @@ func IsMoveRecord(r record.Record) bool {
 	return r.GetKind() == record.MoveKind && len(r.GetBody()) == EntryBytes
 }
 
-// DecodeEntry decodes the first EntryBytes of encoded.
-func DecodeEntry(encoded []byte) (Entry, error) {
+// DecodeFrom sets e to the first EntryBytes of encoded.
+func (e *Entry) DecodeFrom(encoded []byte) error {
 	order := binary.LittleEndian
-	e := Entry{order.Uint64(encoded), order.Uint32(encoded[8:]), order.Uint32(encoded[12:]), order.Uint64(encoded[16:]), order.Uint64(encoded[24:])}
+	e.Version, e.Location = order.Uint64(encoded[24:]), order.Uint64(encoded[16:])
+	e.Hash, e.Check, e.Expiry = order.Uint64(encoded), order.Uint32(encoded[8:]), order.Uint32(encoded[12:])
 	if size := record.Location(e.Location).GetSize(); e.Hash == 0 || size < record.WriteHeaderBytes {
-		return Entry{}, fmt.Errorf("%w: an index entry has hash %x and a record of %d bytes", storage.ErrCorrupt, e.Hash, size)
+		return fmt.Errorf("%w: an index entry has hash %x and a record of %d bytes", storage.ErrCorrupt, e.Hash, size)
 	}
-	return e, nil
+	return nil
 }
