@@ -34,6 +34,22 @@ This removed the log's wait, its allowance during a pause, and the guess of a pe
 | A limit on the log's queue alone | Tried earlier: a paused leader kept its ranges among slow voters. It now ranks as one that is leaving |
 | Refusing only by an entry | Clients that retry would use up the space of the deletes |
 
+## Results
+
+Three voters ran as processes on three shared CPUs, with a `memory_limit` of 2 GiB. Each cell is one run. After each load came five `DEL`s, 200 reads and five `SET`s, and the same after a reboot of all voters.
+
+| Case | Before | After |
+|---|---|---|
+| tmpfs of 150 MiB, eight shards, filled until `OOM`; 24 clients then pipeline eight overwrites of 1 MB | All voters paused, with logs of 86 to 102 MiB. Every later write was `UNCERTAIN`, and the reboot left the cluster unready | No pause afterwards, and every later command succeeded. 449 overwrites succeeded, against 54; 3 were `UNCERTAIN`, against 179. ext4 of 170 MiB was similar |
+| tmpfs of 400 MiB, which another program fills twice a second under overwrites of 30 KB | The same outage | 3 of 16,784 writes got `TRYAGAIN`, and every later command succeeded. On ext4 and XFS no command failed |
+| The same, but the program never waits | Not run | It drained the file to the floor of writes, which then got `OOM`. Reads, deletes and the reboot succeeded |
+| The moderate load that a capped memory budget refused | | 0 of 288 refused |
+| One voter pauses under overwrites of 1 MB, and the other two reboot | Not run | Ready after 4 s |
+
+`TestVotersRebootAfterAnotherProgramFillsTheirDisks` (tag `long`, as root) has the second case without the load. One simulator seed in eleven moves every node's space across the floors.
+
+**Cost.** Each node occupies 64 to 512 MiB more. Within the margin, a holder that is over a second or two behind needs a snapshot, which makes its writes in progress `UNCERTAIN`: 3 in the run on ext4.
+
 ## What went wrong
 
 - A paused leader whose health was already impaired did not look for a successor, since only a change of health repeated that check.
@@ -44,3 +60,4 @@ This removed the log's wait, its allowance during a pause, and the guess of a pe
 - If most voters are below the floor of deletions, deletes get `OOM`. That needs a reserve file that was never allocated or was drained, or deletes of small keys that leave every segment over 85% live.
 - A write that is resent to a paused majority gets `UNCERTAIN`, because only an entry could refuse it. It blocks no read.
 - A voter of `b1d367f` reports no space, and counts as having enough.
+- ZFS, btrfs and quotas are untested.
