@@ -54,7 +54,7 @@ type profileFlags struct {
 	Distribution  workload.Distribution `default:"zipf" enum:"zipf,uniform" help:"Choice of cards: zipf or uniform."`
 	Locality      float64               `placeholder:"SHARE" help:"Share of requests, 0 to 1, for cards whose home is the sending site."`
 	BusySite      string                `placeholder:"SITE" help:"This site sends five times the mean load."`
-	ValueSizes    workload.ValueSizes   `name:"values" default:"standard" enum:"standard,small,mixed" help:"standard (2 KiB), small (64 bytes) or mixed (64 bytes to 16 KiB)."`
+	ValueSizes    workload.ValueSizes   `name:"values" default:"standard" enum:"standard,small,mixed,cards,encrypted-cards" help:"Random bytes: standard (2 KiB), small (64 bytes) or mixed (64 bytes to 16 KiB). JSON records of about 2 KiB: cards, or encrypted-cards with 40% ciphertext."`
 	HotWriteRate  *float64              `name:"hot-writes" placeholder:"N" help:"Writes per second to one much-read key, from all sites (default: 300, at most half of all writes; 0 with uniform)."`
 	HotCommand    string                `default:"set" enum:"set,incrby" help:"Command of the hot writes: set or incrby."`
 	IsMultiplexed bool                  `name:"multiplex" help:"Send all reads of a node on one connection."`

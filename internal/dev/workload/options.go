@@ -50,14 +50,17 @@ const (
 	Uniform Distribution = "uniform"
 )
 
-// ValueSizes selects the sizes of values.
+// ValueSizes selects the sizes and the content of values.
 type ValueSizes string
 
-// The sizes of values.
+// The first three are random bytes, the worst case for compression.
 const (
 	StandardValues ValueSizes = "standard" // 2 KiB.
 	SmallValues    ValueSizes = "small"    // 64 bytes.
 	MixedValues    ValueSizes = "mixed"    // By key: 50% 64 bytes, 45% 2 KiB and 5% 16 KiB.
+
+	CardValues          ValueSizes = "cards"           // JSON card records of about 2 KiB.
+	EncryptedCardValues ValueSizes = "encrypted-cards" // The same, of which 40% is ciphertext.
 )
 
 // Profile defines the load. Rates are per second, for the whole cluster.
@@ -201,8 +204,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("key count %d is less than %d, one card per site", o.KeyCount, keysPerCard*len(o.Sites))
 	case o.Distribution != Zipf && o.Distribution != Uniform:
 		return fmt.Errorf("distribution %q is not zipf or uniform", o.Distribution)
-	case o.ValueSizes != StandardValues && o.ValueSizes != SmallValues && o.ValueSizes != MixedValues:
-		return fmt.Errorf("value sizes %q are not standard, small or mixed", o.ValueSizes)
+	case !slices.Contains([]ValueSizes{StandardValues, SmallValues, MixedValues, CardValues, EncryptedCardValues}, o.ValueSizes):
+		return fmt.Errorf("values %q are not standard, small, mixed, cards or encrypted-cards", o.ValueSizes)
 	case !(o.Locality >= 0 && o.Locality <= 1):
 		return fmt.Errorf("locality %v is not in [0, 1]", o.Locality)
 	case !(o.MinSuccessRatio > 0 && o.MinSuccessRatio <= 1):

@@ -110,8 +110,7 @@ func (g *generator) appendCommand(buffer []byte, r request, expectedValue []byte
 	case r.command == incrementCommand:
 		return protocol.AppendBulk(buffer, "1")
 	}
-	size := g.options.ValueSizes.getSize(r.key)
-	buffer = append(appendValue(protocol.AppendHeader(buffer, protocol.KindBulk, size), g.runID, r.value, r.key, size), "\r\n"...)
+	buffer = g.options.ValueSizes.appendArgument(buffer, valueVersion{g.runID, r.value}, r.key)
 	if r.command == compareAndSetCommand {
 		buffer = protocol.AppendBulk(protocol.AppendBulk(buffer, "IFEQ"), expectedValue)
 	}

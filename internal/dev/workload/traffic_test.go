@@ -85,7 +85,8 @@ func TestHistogramQuantiles(t *testing.T) {
 
 func FuzzReadReply(f *testing.F) {
 	f.Add([]byte("*3\r\n$-1\r\n:7\r\n-ERR x\r\n"))
-	f.Add(protocol.AppendBulk(nil, appendValue(nil, 1, 2, 0, 64)))
+	f.Add(protocol.AppendBulk(nil, appendRandomValue(nil, valueVersion{1, 2}, 0, 64)))
+	f.Add(CardValues.appendArgument(nil, valueVersion{1, 2}, 0))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var response protocol.Reply
 		if (&protocol.Reader{Source: bytes.NewReader(input)}).ReadReply(&response) != nil {

@@ -68,7 +68,7 @@ func TestRunRejectsIncorrectCluster(t *testing.T) {
 		}},
 		{"stale freeze probe", "GET", "freeze probe", func(c *fakeCluster, arguments []string) string {
 			if card := firstProbeCard; strings.HasPrefix(arguments[1], string(card.appendPrefix(nil))) {
-				return string(protocol.AppendBulk(nil, appendValue(nil, 1, 1, card.getKey(freezeField), 64)))
+				return string(protocol.AppendBulk(nil, appendRandomValue(nil, valueVersion{1, 1}, card.getKey(freezeField), 64)))
 			}
 			return ""
 		}},
