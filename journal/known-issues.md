@@ -17,7 +17,6 @@
 | [`partition-delays-next-failover`](bugs/partition-delays-next-failover.md) | `TestEarlierPartitionDelaysNoFailoverOnContendedCPUs` | Attempt failed | Two forms fix it in the simulator, but fail more writes under recurring stalls |
 | [`stop-in-partial-partition`](bugs/stop-in-partial-partition.md) | `TestLeavingLeaderChoosesVoterThatKeepsMajority` | No attempt | Partly fixed |
 | [`write-overload-of-slow-links`](bugs/slow-link-collapse.md) | `TestNewLeaderSendsALargeEntryOnce`, `TestWritesBeyondASlowUplinkAreRefused`, `TestWritesBeyondTheDownlinkOfHoldersFailNoRead` | Attempt failed | Partly fixed. One design is unbuilt |
-| [`site-fails-with-two-votes`](bugs/site-fails-with-two-votes.md) | `TestSiteFailsAtEachStepOfNodeDrain`, `TestTwoSitesFailAtEachStepOfNodeDrain` | Attempt failed | Removing first moved the outage to the other voters. Joint consensus is unbuilt |
 | [`node-knows-no-current-peer`](bugs/absent-node-never-rejoins.md) | `TestNodeRejoinsAfterEveryPeerWasReplaced` | Attempt failed |  |
 | [`abandoned-epoch-at-old-release`](bugs/lossless-recovery-not-repeatable.md) | `TestAbandonedEpochWithoutAncestryStopsNoRange` | No fix possible |  |
 | [`restored-short-lease-period`](bugs/outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible | Fixed for copies of files |

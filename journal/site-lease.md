@@ -61,3 +61,6 @@ Twelve scenarios and eight mutations, `r12-*`. `TestSiteLeaseSeeds` runs the ran
 
 In seed 688 a voter move never ended. The leader adds a node only once it covers the range, and that needs its site lease. The node gets no Raft entries before its addition, so it kept asking for the confirmations of the old voter set in its log.
 Until its addition, a node now also accepts the later set of its copy. Keeping both alternatives changes no run in which the old set confirms.
+
+That is safe because the copy's set is committed: the node then has a site lease exactly where a voter that had applied those entries would. Once its copy has its own addition, it falls back
+to its log's set until Raft has caught up, which can only end the lease early. The scenario `log-of-new-voter-names-a-departed-voter` and the mutation `r12-new-voter-needs-departed-voters` cover it.

@@ -12,7 +12,7 @@
 
 **Cost.** Moving the votes of a dead node takes two lease periods longer. If another voter fails in the middle of a swap within one site, the range now completes it. A new voter of an earlier release is still added without a log.
 
-**Open.** [The loss of a whole site](site-fails-with-two-votes.md) in the middle of a swap within it.
+**Fixed later.** [The loss of a whole site](site-fails-with-two-votes.md) in the middle of a swap within it.
 
 ## An abort waited for a failed node
 

@@ -6,6 +6,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/lineage"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/core/recovery"
 )
 
@@ -93,6 +94,15 @@ func (s *survey) countVoters(voters []topology.NodeID, isCounted func(Copy) bool
 	return count
 }
 
+func (s *survey) hasCopy(id topology.NodeID, isCounted func(Copy) bool) bool {
+	return slices.ContainsFunc(s.copies, func(next Copy) bool { return next.Node == id && isCounted(next) })
+}
+
+// isQuorum reports whether isCounted accepts the copies of a quorum of voters.
+func (s *survey) isQuorum(voters []topology.NodeID, isCounted func(Copy) bool) bool {
+	return rangelog.IsQuorum(voters, func(id topology.NodeID) bool { return s.hasCopy(id, isCounted) })
+}
+
 // listSilentNodes omits the destroyed nodes. One that was only removed can still serve with the nodes that lack the configuration.
 func (s *survey) listSilentNodes(nodes []topology.NodeID) []topology.NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(id topology.NodeID) bool {
@@ -121,7 +131,7 @@ func (s *survey) findBlockage() (blockage recovery.Blockage) {
 	hasKeys := slices.ContainsFunc(s.copies, func(next Copy) bool {
 		return isRunning(next) && !next.IsOrphaned && !next.Resumable.IsBefore(next.Known) && next.Resumable.Term == newest.Known.Term
 	})
-	if fenced <= begun && hasKeys && 2*s.countVoters(voters, isRunning) > len(voters) {
+	if fenced <= begun && hasKeys && s.isQuorum(voters, isRunning) {
 		if !s.isServing(begun) && s.countVoters(voters, func(next Copy) bool { return next.IsLogBehind }) == len(voters) {
 			return recovery.Blockage{Cause: recovery.DisksLost} // Only a rollback takes a committed entry from every voter's log.
 		}
@@ -134,13 +144,16 @@ func (s *survey) findBlockage() (blockage recovery.Blockage) {
 		}
 	}
 	silent := slices.DeleteFunc(slices.Clone(voters), func(id topology.NodeID) bool { return s.isAnswered[id] })
+	hasLostLog := func(id topology.NodeID) bool {
+		return s.isAnswered[id] && !s.hasCopy(id, func(next Copy) bool { return next.State != recovery.Lost })
+	}
 	switch {
 	case blockage.Cause != recovery.NotBlocked:
 	case slices.ContainsFunc(s.copies, func(next Copy) bool { return next.MinEpoch > next.Epoch }):
 		blockage.Cause = recovery.StoppedByOperator
-	case 2*(len(voters)-len(silent)-s.countVoters(voters, func(next Copy) bool { return next.State != recovery.Lost })) > len(voters):
+	case rangelog.IsQuorum(voters, hasLostLog):
 		blockage.Cause = recovery.DisksLost // A voter with an empty disk reports no role, or even no copy, unless it is configured.
-	case 2*len(silent) >= len(voters):
+	case !rangelog.IsQuorum(voters, func(id topology.NodeID) bool { return s.isAnswered[id] }):
 		blockage = recovery.Blockage{Cause: recovery.VoterMissing, Node: silent[0]}
 	}
 	return blockage
@@ -186,7 +199,7 @@ func (s *survey) hasHalfOfNonVoterSites() bool {
 // changed the voter set, unknown to every node that answers, and the later voters may still serve.
 func (s *survey) mayLackVoterChange() bool {
 	return slices.ContainsFunc(s.findNewest().VoterSets, func(voters []topology.NodeID) bool {
-		return 2*s.countVoters(voters, s.hasLog) < len(voters)
+		return rangelog.IsQuorum(voters, func(id topology.NodeID) bool { return !s.hasCopy(id, s.hasLog) })
 	})
 }
 
@@ -206,7 +219,8 @@ func (s *survey) listVoterSets(best Copy) [][]topology.NodeID {
 func (s *survey) listMissingNodes(best Copy) (missing []topology.NodeID) {
 	voterSets, hasFencedSites := s.listVoterSets(best), s.hasHalfOfNonVoterSites()
 	for _, voters := range voterSets {
-		if silent := s.listSilentNodes(voters); 2*len(silent) >= len(voters) || !hasFencedSites {
+		silent := s.listSilentNodes(voters)
+		if !rangelog.IsQuorum(voters, func(id topology.NodeID) bool { return !slices.Contains(silent, id) }) || !hasFencedSites {
 			missing = append(missing, silent...)
 		}
 	}
@@ -288,14 +302,14 @@ func (s *survey) hasAllAcknowledgedWrites() bool {
 		slices.ContainsFunc(s.copies, func(next Copy) bool {
 			return s.hasLog(next) && !next.Known.IsBefore(newest.findLastEntry(newest.Known))
 		}) &&
-		!slices.ContainsFunc(newest.VoterSets, func(voters []topology.NodeID) bool { return 2*s.countVoters(voters, s.hasLog) <= len(voters) })
+		!slices.ContainsFunc(newest.VoterSets, func(voters []topology.NodeID) bool { return !s.isQuorum(voters, s.hasLog) })
 }
 
 // lacksLogQuorum reports whether an acknowledged write may be only at silent voters, lost disks and one restored disk.
 func (s *survey) lacksLogQuorum() bool {
 	return slices.ContainsFunc(s.findNewest().VoterSets, func(voters []topology.NodeID) bool {
 		hasSilentVoter := slices.ContainsFunc(voters, func(id topology.NodeID) bool { return !s.isAnswered[id] })
-		return hasSilentVoter && s.countVoters(voters, s.hasLog) < recovery.GetLogQuorum(len(voters))
+		return hasSilentVoter && s.countVoters(voters, s.hasLog) < recovery.GetLogQuorum(voters)
 	})
 }
 
@@ -395,7 +409,7 @@ func FindRangeWithoutMajority(cluster *topology.Cluster, copies map[topology.Nod
 	isRunning := func(next Copy) bool { return next.State == recovery.Running }
 	for _, s := range (&Coordinator{Cluster: cluster}).buildSurveys(copies) {
 		voterSets := s.findNewest().VoterSets
-		lacksMajority := func(voters []topology.NodeID) bool { return 2*s.countVoters(voters, isRunning) <= len(voters) }
+		lacksMajority := func(voters []topology.NodeID) bool { return !s.isQuorum(voters, isRunning) }
 		if slices.Contains(append(slices.Concat(voterSets...), cluster.GetVoters(s.rangeID)...), voter) && (len(voterSets) == 0 || slices.ContainsFunc(voterSets, lacksMajority)) {
 			return s.rangeID, true
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/policy"
 )
 
@@ -22,7 +23,7 @@ type Fencing struct {
 func PlanFencing(cluster *topology.Cluster, voterSets [][]topology.NodeID, mayLackVoterChange bool, isAnswered func(topology.NodeID) bool) (fencing Fencing) {
 	layout := cluster.GetLayoutWithDestroyedNodes()
 	hasSilentMajority := func(voters []topology.NodeID) bool {
-		return 2*len(slices.DeleteFunc(slices.Clone(voters), isAnswered)) > len(voters)
+		return rangelog.IsQuorum(voters, func(id topology.NodeID) bool { return !isAnswered(id) })
 	}
 	if mayLackVoterChange || slices.ContainsFunc(voterSets, hasSilentMajority) {
 		voterSets = slices.Concat(voterSets, layout.ListUnfencedVoterSets(isAnswered))

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
@@ -94,6 +96,9 @@ func buildConfState(voters []topology.NodeID) *pb.ConfState {
 	for _, id := range voters {
 		state.Voters = append(state.Voters, uint64(id))
 	}
+	if rangelog.IsJoint(voters) {
+		state.Voters, state.VotersOutgoing = state.Voters[1:], slices.Delete(slices.Clone(state.Voters), 1, 2)
+	}
 	return state
 }
 
@@ -104,7 +109,9 @@ func buildSnapshot(base storage.LogBase) *pb.Snapshot {
 
 func buildSnapshotBase(snapshot *pb.SnapshotMetadata) storage.LogBase {
 	base := storage.LogBase{Position: storage.Position{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}}
-	for _, id := range snapshot.GetConfState().GetVoters() {
+	// Raft passes on the state of buildConfState unchanged, whose first outgoing voter is the departing one.
+	state := snapshot.GetConfState()
+	for _, id := range slices.Concat(state.GetVotersOutgoing()[:min(len(state.GetVotersOutgoing()), 1)], state.GetVoters()) {
 		base.Voters = append(base.Voters, topology.NodeID(id))
 	}
 	return base

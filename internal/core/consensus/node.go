@@ -115,6 +115,9 @@ func (n *Node) ProposeEntries(entries []*rangelog.Entry) {
 		n.stepped = append(n.stepped, steppedEntry{decoded: proposed})
 		if isSmall && proposed.Kind != rangelog.VoterEntry {
 			proposal.Entries[index].Data = nil
+		} else if proposed.Kind == rangelog.VoterEntry && rangelog.IsJoint(n.log.LatestVoters) {
+			// Raft accepts only an empty change as the end of a joint set.
+			proposal.Entries[index].Type, proposal.Entries[index].Data = pb.EntryConfChangeV2.Enum(), nil
 		}
 	}
 	n.StepDeferredInput()

@@ -93,22 +93,34 @@ func (s steppedEntry) matchesEntry(raftEntry *pb.Entry) bool {
 	if s.raftEntry != nil {
 		return s.raftEntry == raftEntry
 	}
-	return s.decoded.Position == getEntryPosition(raftEntry) && (s.decoded.Kind == rangelog.VoterEntry) == (raftEntry.GetType() == pb.EntryConfChange)
+	return s.decoded.Position == getEntryPosition(raftEntry) && (s.decoded.Kind == rangelog.VoterEntry) == (raftEntry.GetType() != pb.EntryNormal)
 }
 
 func (n *Node) applyEntries(m *pb.Message, ready *Ready) {
 	for _, raftEntry := range m.GetEntries() {
 		n.appliedIndex = raftEntry.GetIndex()
-		if raftEntry.GetType() == pb.EntryConfChange {
+		if raftEntry.GetType() != pb.EntryNormal {
 			change := n.log.GetEntry(n.appliedIndex).Change
 			n.StepDeferredInput()
-			n.rawNode.ApplyConfChange(&pb.ConfChange{Type: getChangeType(change).Enum(), NodeId: new(uint64(change.ChangedVoter))})
+			n.rawNode.ApplyConfChange(buildConfChange(n.log.GetVoters(n.appliedIndex-1), change))
 			ready.AppliedVoters = change.Voters
 		}
 	}
 	for _, response := range m.GetResponses() {
 		n.stepRaft(response)
 	}
+}
+
+func buildConfChange(previous []topology.NodeID, change *rangelog.MembershipChange) pb.ConfChangeI {
+	switch departing, arriving := rangelog.GetSwappedVoters(change.Voters); {
+	case rangelog.IsJoint(previous):
+		return &pb.ConfChangeV2{}
+	case departing != 0:
+		return &pb.ConfChangeV2{Transition: pb.ConfChangeTransitionJointExplicit.Enum(), Changes: []*pb.ConfChangeSingle{
+			{Type: pb.ConfChangeAddNode.Enum(), NodeId: new(uint64(arriving))}, {Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(departing))},
+		}}
+	}
+	return &pb.ConfChange{Type: getChangeType(change).Enum(), NodeId: new(uint64(change.ChangedVoter))}
 }
 
 // isSuperseded reports whether m is an empty append that a later append to the same follower makes redundant.

@@ -72,12 +72,21 @@ func ValidateVoterChanges(voters []topology.NodeID, entries []*rangelog.Entry) e
 		isUnannounced := func(id topology.NodeID) bool {
 			return id != change.ChangedVoter && slices.Contains(voters, id) != slices.Contains(change.Voters, id)
 		}
-		if change.ChangedVoter == 0 || slices.ContainsFunc(slices.Concat(voters, change.Voters), isUnannounced) {
+		if change.ChangedVoter == 0 || slices.ContainsFunc(slices.Concat(voters, change.Voters), isUnannounced) || !isValidJointStep(voters, change) {
 			return fmt.Errorf("entry %+v changes voter %d, which does not turn %v into %v", next.Position, change.ChangedVoter, voters, change.Voters)
 		}
 		voters = change.Voters
 	}
 	return nil
+}
+
+// isValidJointStep requires that a joint set begins with the addition of its arriving voter, and ends with the removal of its departing one.
+func isValidJointStep(voters []topology.NodeID, change *rangelog.MembershipChange) bool {
+	if departing, _ := rangelog.GetSwappedVoters(voters); departing != 0 {
+		return !slices.Contains(change.Voters, departing)
+	}
+	_, arriving := rangelog.GetSwappedVoters(change.Voters)
+	return !slices.Contains(voters, arriving)
 }
 
 // ValidateMessage makes the checks that need no log.

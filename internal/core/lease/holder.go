@@ -49,22 +49,29 @@ type Quorum struct {
 	maxTimes      [field.MaxVoterCount]clock.Instant // If not zero, the peer's later grants and echoes do not count.
 	peerCount     int
 	requiredCount int
+	// Unless unsharedCount is zero, that many of the peers suffice too, apart from those that share a vote in a joint set.
+	unsharedCount int
+	sharesVote    [field.MaxVoterCount]bool
 	grantDuration time.Duration
 }
 
-// getMajorityTime returns the latest time that getTime reaches for requiredCount of the peers, or zero.
+// getMajorityTime returns the latest time that getTime reaches for enough of the peers, or zero.
 func (q *Quorum) getMajorityTime(getTime func(*ReplyTimes) clock.Instant) clock.Instant {
-	if q.requiredCount == 0 || q.peerCount < q.requiredCount {
+	return max(q.findTimeOfCount(q.requiredCount, [field.MaxVoterCount]bool{}, getTime), q.findTimeOfCount(q.unsharedCount, q.sharesVote, getTime))
+}
+
+func (q *Quorum) findTimeOfCount(count int, isOmitted [field.MaxVoterCount]bool, getTime func(*ReplyTimes) clock.Instant) clock.Instant {
+	if count == 0 || q.peerCount < count {
 		return 0
 	}
 	var times [field.MaxVoterCount]clock.Instant
 	for index, p := range q.peers[:q.peerCount] {
-		if sentAt := min(getTime(p), cmp.Or(q.maxTimes[index], clock.Never)); sentAt > p.discardedUntil {
+		if sentAt := min(getTime(p), cmp.Or(q.maxTimes[index], clock.Never)); sentAt > p.discardedUntil && !isOmitted[index] {
 			times[index] = sentAt
 		}
 	}
 	slices.Sort(times[:q.peerCount])
-	return times[q.peerCount-q.requiredCount]
+	return times[q.peerCount-count]
 }
 
 // Group is the lease of all ranges that have the same quorum, so a grant updates one value and not thousands.
@@ -106,6 +113,7 @@ func SelectQuorum(c *rangelog.ReplicaState, node topology.NodeID, process rangel
 	current := c.GetCommittedMembership()
 	voters := current.Voters
 	q := Quorum{requiredCount: rangelog.GetMajority(len(voters))}
+	minQuorumSize, sharingVoters := rangelog.GetMinQuorumSize(voters), appendSharingVoters(nil, voters)
 	if self := current.FindMember(node); self.Process == process {
 		q.grantDuration = self.GrantDuration
 	}
@@ -117,10 +125,14 @@ func SelectQuorum(c *rangelog.ReplicaState, node topology.NodeID, process rangel
 		default:
 			// The larger majority, taken from the voters of both sets, is a majority of each.
 			q.requiredCount = max(q.requiredCount, rangelog.GetMajority(len(restriction.Voters)))
+			minQuorumSize, sharingVoters = max(minQuorumSize, rangelog.GetMinQuorumSize(restriction.Voters)), appendSharingVoters(sharingVoters, restriction.Voters)
 			voters = slices.DeleteFunc(slices.Clone(voters), func(id topology.NodeID) bool {
 				return !slices.Contains(restriction.Voters, id)
 			})
 		}
+	}
+	if minQuorumSize < q.requiredCount {
+		q.unsharedCount = minQuorumSize
 	}
 	for _, id := range voters {
 		if l := findCover(id); l != nil && l.IsCovering && l.IsPrefixVerified {
@@ -131,11 +143,18 @@ func SelectQuorum(c *rangelog.ReplicaState, node topology.NodeID, process rangel
 				}
 				q.maxTimes[q.peerCount] = l.previousGrantAt
 			}
-			q.peers[q.peerCount] = l.Voter
+			q.peers[q.peerCount], q.sharesVote[q.peerCount] = l.Voter, slices.Contains(sharingVoters, id)
 			q.peerCount++
 		}
 	}
 	return q, isAwaitingLog
+}
+
+func appendSharingVoters(sharingVoters, voters []topology.NodeID) []topology.NodeID {
+	if rangelog.IsJoint(voters) {
+		return append(sharingVoters, voters[:rangelog.SharedVoteCount]...)
+	}
+	return sharingVoters
 }
 
 // Holder has the leases of one holder process. Only ReceiveReply extends them.
@@ -169,7 +188,7 @@ func (h *Holder) MoveRange(current *Group, q Quorum, now clock.Instant) *Group {
 			delete(h.groups, current.Quorum)
 		}
 	}
-	if q.grantDuration == 0 || q.peerCount < q.requiredCount {
+	if q.grantDuration == 0 || q.peerCount < cmp.Or(q.unsharedCount, q.requiredCount) {
 		return nil
 	}
 	next := h.groups[q]

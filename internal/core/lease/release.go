@@ -91,7 +91,7 @@ func (t *ReleaseTracker) PruneAcks(index uint64, oldest clock.Instant) {
 // findMajorityIndex returns the highest index that acknowledgements of term from a majority of voters reach,
 // counting those that isCounted accepts.
 func (t *ReleaseTracker) findMajorityIndex(voters []topology.NodeID, term uint64, isCounted func(*DurableAck) bool) uint64 {
-	if len(t.durableAcks) < rangelog.GetMajority(len(voters)) {
+	if len(t.durableAcks) < rangelog.GetMinQuorumSize(voters) {
 		return 0
 	}
 	var indexes [field.MaxVoterCount]uint64
@@ -101,8 +101,7 @@ func (t *ReleaseTracker) findMajorityIndex(voters []topology.NodeID, term uint64
 			indexes[slot] = ack.Index
 		}
 	}
-	slices.Sort(indexes[:len(voters)])
-	return indexes[len(voters)-rangelog.GetMajority(len(voters))]
+	return rangelog.FindQuorumValue(voters, indexes[:len(voters)])
 }
 
 // MayCommit reports whether a majority has acknowledged an entry beyond the committed log in term.

@@ -24,7 +24,7 @@ type Member struct {
 
 // Membership is the replicated state of a range, other than its keys. It is immutable.
 type Membership struct {
-	Voters []topology.NodeID // Sorted.
+	Voters []topology.NodeID // Sorted, or joint.
 	Roster []Member          // Sorted by node.
 	// RemovedVoter is set from a voter's removal until the next change. That voter keeps its role meanwhile: the
 	// others may forget, in a crash, that the removal is committed, and would then need its vote.
@@ -43,8 +43,6 @@ type EpochOrigin struct {
 	Acceptors  []topology.NodeID
 	Generation uint64
 }
-
-func GetMajority(voterCount int) int { return voterCount/2 + 1 }
 
 func SearchMembers(members []Member, node topology.NodeID) (index int, isFound bool) {
 	return slices.BinarySearchFunc(members, node, func(m Member, node topology.NodeID) int {

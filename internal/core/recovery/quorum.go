@@ -7,10 +7,10 @@ import (
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 )
 
-// GetLogQuorum returns how many of voterCount logs must answer while a voter is silent: 4 of 5, or 3 of 3. They share two
+// GetLogQuorum returns how many logs of voters must answer while a voter is silent: 4 of 5, or 3 of 3. They share two
 // voters with every majority, so one of them has each committed entry even if another was restored undetectably.
-func GetLogQuorum(voterCount int) int {
-	return min(voterCount-rangelog.GetMajority(voterCount)+2, voterCount)
+func GetLogQuorum(voters []topology.NodeID) int {
+	return min(len(voters)-rangelog.GetMinQuorumSize(voters)+2, len(voters))
 }
 
 // hasLogQuorum reports whether an Unproven voter can do without the missing voters: in every voter set, GetLogQuorum voters
@@ -26,7 +26,7 @@ func (r *Round) hasLogQuorum() bool {
 				logCount++
 			}
 		}
-		return logCount < GetLogQuorum(len(voters))
+		return logCount < GetLogQuorum(voters)
 	})
 }
 

@@ -118,7 +118,7 @@ func (r *Round) getVoterSets() [][]topology.NodeID {
 func (r *Round) hasMajority(needsEverySet bool, states ...State) bool {
 	voterSets, setCount := r.getVoterSets(), 0
 	for _, voters := range voterSets {
-		if 2*r.countVoters(voters, states) > len(voters) {
+		if rangelog.IsQuorum(voters, func(id topology.NodeID) bool { return slices.Contains(states, r.getState(id)) }) {
 			setCount++
 		}
 	}
@@ -188,15 +188,6 @@ func (r *Round) getState(id topology.NodeID) State {
 		return Lost
 	}
 	return answer.State
-}
-
-func (r *Round) countVoters(voters []topology.NodeID, states []State) (count int) {
-	for _, id := range voters {
-		if slices.Contains(states, r.getState(id)) {
-			count++
-		}
-	}
-	return count
 }
 
 // findMissingVoter returns a voter without a usable answer, or zero. An answer with a newer configuration is not usable

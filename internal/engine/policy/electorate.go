@@ -42,6 +42,8 @@ type Voter struct {
 	Last        storage.Position
 	// HasRejected is set if it has refused its vote to this voter's candidacy.
 	HasRejected bool
+	// SharesVote is set for the two voters that a joint set swaps. Half of the voters are a majority if they include neither.
+	SharesVote bool
 }
 
 // Electorate is the voters of a range, as the one at SelfIndex sees them. All derive the same successor from the same reports.
@@ -55,13 +57,13 @@ type Electorate struct {
 }
 
 func (e Electorate) hasMajority(isCounted func(*Voter) bool) bool {
-	count := 0
+	count, hasSharedVote := 0, false
 	for index := range e.Voters {
 		if isCounted(&e.Voters[index]) {
-			count++
+			count, hasSharedVote = count+1, hasSharedVote || e.Voters[index].SharesVote
 		}
 	}
-	return 2*count > len(e.Voters)
+	return 2*count > len(e.Voters) || 2*count == len(e.Voters) && !hasSharedVote && slices.ContainsFunc(e.Voters, func(v Voter) bool { return v.SharesVote })
 }
 
 func (e Electorate) isElectable() bool { return e.SelfIndex >= 0 && e.Voters[e.SelfIndex].IsElectable }

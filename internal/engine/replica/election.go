@@ -123,15 +123,14 @@ func (v *voter) hasWorkingLeader() bool {
 	if v.leader != nil || len(v.election.reports) == 0 || !v.reachesLeader() {
 		return v.reachesLeader()
 	}
-	var lostCount, supporterCount int
-	for _, id := range v.appliedVoters {
-		if report := v.findReport(id); report != nil && !report.reachesLeader {
-			lostCount++
-		} else if id == e.self.id && e.clock.now >= v.election.deferralEndsAt || id != e.self.id && r.isUsableVoter(e.peers[id]) {
-			supporterCount++
-		}
+	hasLostLeader := func(id topology.NodeID) bool {
+		report := v.findReport(id)
+		return report != nil && !report.reachesLeader
 	}
-	return lostCount == 0 || supporterCount >= rangelog.GetMajority(len(v.appliedVoters)) && !v.leaderPeer.health.isFaulty()
+	isSupporter := func(id topology.NodeID) bool {
+		return !hasLostLeader(id) && (id == e.self.id && e.clock.now >= v.election.deferralEndsAt || id != e.self.id && r.isUsableVoter(e.peers[id]))
+	}
+	return !slices.ContainsFunc(v.appliedVoters, hasLostLeader) || rangelog.IsQuorum(v.appliedVoters, isSupporter) && !v.leaderPeer.health.isFaulty()
 }
 
 // wouldRejectLeader reports whether the partial partition in which this voter joined the reports against p may persist: the

@@ -35,8 +35,8 @@ func (v *voter) getHealth() health {
 
 func (v *voter) getCandidateHealth() health {
 	e := v.replica.engine
-	promptCount := e.countVoters(v.appliedVoters, func(p *peer) bool { return p != nil && p.isLive && !e.isDelayed(p) })
-	return v.getHealth().penalize(e.isCatchingUp() || promptCount < rangelog.GetMajority(len(v.appliedVoters)))
+	hasPromptQuorum := e.isQuorum(v.appliedVoters, func(p *peer) bool { return p != nil && p.isLive && !e.isDelayed(p) })
+	return v.getHealth().penalize(e.isCatchingUp() || !hasPromptQuorum)
 }
 
 func (v *voter) getPrecedence(id topology.NodeID, reported health) policy.Precedence {
@@ -45,7 +45,7 @@ func (v *voter) getPrecedence(id topology.NodeID, reported health) policy.Preced
 }
 
 func (v *voter) hasUsableMajority() bool {
-	return v.replica.engine.countVoters(v.appliedVoters, v.replica.isUsableVoter) >= rangelog.GetMajority(len(v.appliedVoters))
+	return v.replica.engine.isQuorum(v.appliedVoters, v.replica.isUsableVoter)
 }
 
 // isElectable reports whether this voter could win an election soon, if its log is long enough.
@@ -62,7 +62,7 @@ func (v *voter) hasCandidateFailed() bool {
 	if p == nil {
 		return false
 	}
-	if len(v.election.reports) >= rangelog.GetMajority(len(v.appliedVoters)) {
+	if len(v.election.reports) >= rangelog.GetMinQuorumSize(v.appliedVoters) {
 		return true // A majority has stopped waiting for the candidate.
 	}
 	isHealthCurrent := e.clock.now.Sub(v.election.voteRequestedAt) > 3*e.timing.GetRenewalInterval()
@@ -73,6 +73,7 @@ func (v *voter) hasCandidateFailed() bool {
 func (v *voter) buildElectorate() policy.Electorate {
 	r, e := v.replica, v.replica.engine
 	e.elections.electorateScratch = e.elections.electorateScratch[:0]
+	departing, arriving := rangelog.GetSwappedVoters(v.appliedVoters)
 	for _, id := range v.appliedVoters {
 		p := e.getPeer(id)
 		known := policy.Voter{RoundTrip: p.roundTrip.GetEstimate() + min(p.queueDelay, e.timing.GetSilenceTimeout()), IsOldLeader: p == v.leaderPeer, HasRejected: slices.Contains(v.election.candidacy.rejecters, p)}
@@ -83,6 +84,7 @@ func (v *voter) buildElectorate() policy.Electorate {
 			known.HasReported, known.Last, reported = true, report.last, report.health
 		}
 		known.Precedence, known.IsUsable = v.getPrecedence(id, reported), r.isUsableVoter(p) && reported != stalled
+		known.SharesVote = id == departing || id == arriving
 		known.IsElectable = known.IsUsable && reported.canWinElection()
 		if r.leaderHint == nil { // At a start the voters' health differs only briefly, and each range would move again.
 			known.Health = 0
@@ -132,7 +134,7 @@ func (v *voter) isDisruptive(p *peer, last storage.Position) bool {
 	hasCandidate := v.election.machine.GetState() == policy.Voting && v.election.candidate != p && !v.hasCandidateFailed()
 	isOtherVoter := func(other *peer) bool { return other != p && r.isUsableVoter(other) }
 	return (hasCandidate || v.hasWorkingLeader() && v.leaderPeer != p) &&
-		e.countVoters(v.appliedVoters, isOtherVoter) >= rangelog.GetMajority(len(v.appliedVoters))
+		e.isQuorum(v.appliedVoters, isOtherVoter)
 }
 
 func (v *voter) receiveVoteRequest(m *consensus.Message) {

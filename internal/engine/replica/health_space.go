@@ -61,19 +61,19 @@ func (r *replica) getVoterCapacity(id topology.NodeID) (_ holderCapacity, isKnow
 
 // findShortage names a voter that fails hasSpace, unless a majority passes it.
 func (r *replica) findShortage(hasSpace func(spaceReport) bool) (shortage message.Shortage) {
-	voters, passedCount := r.getVoters(), 0
-	for _, id := range voters {
+	hasQuorum := rangelog.IsQuorum(r.getVoters(), func(id topology.NodeID) bool {
 		switch reported, isKnown := r.getVoterCapacity(id); {
 		case !isKnown:
 		case hasSpace(reported.space):
-			passedCount++
+			return true
 		case reported.space.isPaused:
 			shortage = message.Shortage{Node: id, Resource: uint8(cmp.Or(reported.exhaustedResource, capacity.Disk))}
 		default:
 			shortage = message.Shortage{Node: id, Resource: uint8(capacity.Disk)}
 		}
-	}
-	if passedCount >= rangelog.GetMajority(len(voters)) {
+		return false
+	})
+	if hasQuorum {
 		return message.Shortage{}
 	}
 	return shortage

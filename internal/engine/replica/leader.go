@@ -248,8 +248,9 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 		return true // The other voters probably elect a leader by themselves, whom a transfer would unseat.
 	}
 	configured := e.cluster.GetVoters(r.id)
+	departing, _ := rangelog.GetSwappedVoters(v.log.LatestVoters)
 	getHealth := func(id topology.NodeID, reported health) health {
-		if !slices.Contains(configured, id) || r.isInPausedMinority() && r.isVoterPaused(id) {
+		if !slices.Contains(configured, id) || id == departing || r.isInPausedMinority() && r.isVoterPaused(id) {
 			return max(reported, leaving)
 		}
 		return reported

@@ -106,6 +106,16 @@ func (e *Engine) hasSuccessorInSite(id topology.NodeID, voters []topology.NodeID
 	return node != nil && slices.ContainsFunc(e.cluster.GetSiteNodes(node.Site), func(other topology.NodeID) bool { return other != id && slices.Contains(voters, other) })
 }
 
+// findPredecessorInSite returns the voter of current whose role moves to added within their site, or zero.
+func (e *Engine) findPredecessorInSite(added topology.NodeID, current, configured []topology.NodeID) topology.NodeID {
+	for _, id := range current {
+		if !slices.Contains(configured, id) && e.hasSuccessorInSite(id, []topology.NodeID{added}) {
+			return id
+		}
+	}
+	return 0
+}
+
 // proposeVoterChange takes one step from the current voter set towards the configured one (rule R7), if the
 // voters that are up to date remain a majority.
 func (v *voter) proposeVoterChange(current, configured []topology.NodeID) bool {
@@ -135,13 +145,21 @@ func (v *voter) proposeVoterChange(current, configured []topology.NodeID) bool {
 	// A swap that cannot end would leave one site with two votes.
 	canAdd := len(working) == len(current) || len(current) < len(configured) && len(working) >= rangelog.GetMajority(len(current)+1)
 	change := &rangelog.MembershipChange{}
+	departing, _ := rangelog.GetSwappedVoters(current)
 	switch {
+	case departing == e.self.id:
+		return false // It hands the range over first.
+	case departing != 0: // Every quorum of a joint set is one of its successor, so this step needs no condition, even after an abort.
+		change.ChangedVoter, change.Voters = departing, slices.Sorted(slices.Values(current[1:]))
 	case canRemove && hasRemovedFailed && (added != 0 || len(current) > len(configured)),
 		canRemove && len(current) > len(configured) && (len(remaining) == len(current)-1 || e.hasSuccessorInSite(removed, remaining)):
 		change.ChangedVoter = removed
 		change.Voters = slices.DeleteFunc(slices.Clone(current), func(id topology.NodeID) bool { return id == removed })
 	case added != 0 && len(current) < field.MaxVoterCount && canAdd:
 		change.ChangedVoter, change.Voters = added, slices.Sorted(slices.Values(append(slices.Clone(current), added)))
+		if predecessor := e.findPredecessorInSite(added, current, configured); predecessor != 0 && rangelog.CanBecomeJoint(current) && e.cluster.SupportsJointVoters() {
+			change.Voters = rangelog.NewJointVoters(current, predecessor, added)
+		}
 	default:
 		return false
 	}

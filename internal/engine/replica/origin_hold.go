@@ -1,7 +1,5 @@
 package replica
 
-import "github.com/leasekv/leasekv/internal/core/rangelog"
-
 // A write that is abandoned or refused fails at a node that may have no fault, so these functions hold it until the
 // liveness of the peers that it needs is known.
 
@@ -22,8 +20,7 @@ func (e *Engine) hasFailed(p *peer) bool { return !p.isLive && !e.isSuspected(p)
 func (r *replica) mayRegainMajority() bool {
 	e, voters := r.engine, r.getVoters()
 	isCounted := func(p *peer) bool { return p == nil || p.holderStream == nil || !e.hasFailed(p) }
-	majority := rangelog.GetMajority(len(voters))
-	return e.countLiveVoters(voters) < majority && e.countVoters(voters, isCounted) >= majority
+	return !e.isQuorum(voters, mayBeLive) && e.isQuorum(voters, isCounted)
 }
 
 // holdUntilEcho holds a write until target answers a lease request, which is sent at once. A client turns to this

@@ -3,7 +3,6 @@ package replica
 import (
 	"slices"
 
-	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/core/recovery"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/redis/command"
@@ -95,7 +94,7 @@ func (op *operation) refuse() {
 
 func (r *replica) hasLiveMajority() bool {
 	voters := r.getVoters()
-	return r.engine.countLiveVoters(voters) >= rangelog.GetMajority(len(voters)) && r.findMajorityBlockage().Cause == recovery.NotBlocked
+	return r.engine.isQuorum(voters, mayBeLive) && r.findMajorityBlockage().Cause == recovery.NotBlocked
 }
 
 // isDrainingProposals reports whether new writes wait for those that this node proposed, to be forwarded afterwards.

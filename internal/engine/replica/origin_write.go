@@ -28,7 +28,7 @@ func (r *replica) getWriteTarget() *peer {
 func (r *replica) hasElectableMajority() bool {
 	voters := r.getVoters()
 	isElectable := func(p *peer) bool { return r.isCoveredBy(p) && p.health.canWinElection() }
-	return r.engine.countVoters(voters, isElectable) >= rangelog.GetMajority(len(voters))
+	return r.engine.isQuorum(voters, isElectable)
 }
 
 func (r *replica) startWrite(op *operation) {

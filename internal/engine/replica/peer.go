@@ -86,6 +86,11 @@ func (e *Engine) getPeer(id topology.NodeID) *peer {
 // isResponsive reports whether the peer has answered a lease request, and still does.
 func (p *peer) isResponsive() bool { return p.isLive && p.EchoAt != 0 }
 
+// isQuorum reports whether isCounted accepts a quorum of voters. It passes nil as countVoters does.
+func (e *Engine) isQuorum(voters []topology.NodeID, isCounted func(*peer) bool) bool {
+	return rangelog.IsQuorum(voters, func(id topology.NodeID) bool { return isCounted(e.peers[id]) })
+}
+
 // countVoters counts the voters that isCounted accepts. It passes nil for a voter that this node has no record of.
 func (e *Engine) countVoters(voters []topology.NodeID, isCounted func(*peer) bool) (count int) {
 	for _, id := range voters {
@@ -98,8 +103,10 @@ func (e *Engine) countVoters(voters []topology.NodeID, isCounted func(*peer) boo
 
 // countLiveVoters counts the voters that are not known to have failed.
 func (e *Engine) countLiveVoters(voters []topology.NodeID) int {
-	return e.countVoters(voters, func(p *peer) bool { return p == nil || p.holderStream == nil || p.isLive })
+	return e.countVoters(voters, mayBeLive)
 }
+
+func mayBeLive(p *peer) bool { return p == nil || p.holderStream == nil || p.isLive }
 
 // getOutbox returns the buffer to which the caller appends whole records.
 func (e *Engine) getOutbox(p *peer, channel transport.Channel) *[]byte {

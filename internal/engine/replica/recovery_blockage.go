@@ -6,7 +6,6 @@ import (
 
 	"github.com/leasekv/leasekv/internal/admin/status"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/core/recovery"
 	"github.com/leasekv/leasekv/internal/engine/message"
 )
@@ -65,16 +64,16 @@ func (r *replica) checkMissingCopy() {
 // findMajorityBlockage returns the most specific blockage of the voters, if the others that are live are no majority.
 func (r *replica) findMajorityBlockage() (blockage recovery.Blockage) {
 	e, voters := r.engine, r.getVoters()
-	var blockedCount int
+	var blocked []*peer
 	for _, l := range r.voterSubscriptions {
 		if l.blockage.Cause != recovery.NotBlocked && !l.IsCovering && l.peer.isLive && slices.Contains(voters, l.peer.id) {
-			blockedCount++
+			blocked = append(blocked, l.peer)
 			if l.blockage.Cause > blockage.Cause {
 				blockage = l.blockage
 			}
 		}
 	}
-	if blockedCount == 0 || e.countLiveVoters(voters)-blockedCount >= rangelog.GetMajority(len(voters)) {
+	if len(blocked) == 0 || e.isQuorum(voters, func(p *peer) bool { return mayBeLive(p) && !slices.Contains(blocked, p) }) {
 		return recovery.Blockage{}
 	}
 	return blockage

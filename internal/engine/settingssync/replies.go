@@ -1,7 +1,6 @@
 package settingssync
 
 import (
-	"slices"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
@@ -40,19 +39,17 @@ func (r *Replies) GetConfirmedAt() clock.Instant { return r.confirmedAt }
 // FindMajorityConfirmation returns when a majority of voters last confirmed the settings, and whether a majority can do so
 // again. getReplies returns nil for a voter without a stream.
 func FindMajorityConfirmation(voters []topology.NodeID, now clock.Instant, getReplies func(topology.NodeID) (_ *Replies, hasFailed bool)) (confirmedAt clock.Instant, isReachable bool) {
-	instants, reachableCount := make([]clock.Instant, 0, field.MaxVoterCount), 0
-	for _, id := range voters {
-		if r, hasFailed := getReplies(id); r != nil {
-			isBlocked := r.unverifiedSince != 0 && now.Sub(r.unverifiedSince) > maxVerificationWait
-			if instants = append(instants, r.verifiedAt); !hasFailed && !isBlocked {
-				reachableCount++
-			}
-		}
-	}
-	majority := rangelog.GetMajority(len(voters))
-	if len(instants) < majority {
+	if len(voters) == 0 {
 		return 0, false
 	}
-	slices.Sort(instants)
-	return instants[len(instants)-majority], reachableCount >= majority
+	var instants [field.MaxVoterCount]clock.Instant
+	for index, id := range voters {
+		if r, _ := getReplies(id); r != nil {
+			instants[index] = r.verifiedAt
+		}
+	}
+	return rangelog.FindQuorumValue(voters, instants[:len(voters)]), rangelog.IsQuorum(voters, func(id topology.NodeID) bool {
+		r, hasFailed := getReplies(id)
+		return r != nil && !hasFailed && (r.unverifiedSince == 0 || now.Sub(r.unverifiedSince) <= maxVerificationWait)
+	})
 }

@@ -181,7 +181,7 @@ func (s *simulation) abandonEpoch(backups []disk) {
 	isRolledBack := !isVoterAbsent || s.drawChance(0.5)
 	// Unless one restore is declared, the other voters can be a log quorum, and then continue the old epoch without a recovery.
 	var declared *node
-	if recovery.GetLogQuorum(s.voterSiteCount) < s.voterSiteCount {
+	if recovery.GetLogQuorum(s.cluster.GetVoters(0)) < s.voterSiteCount {
 		declared = s.nodes[int(absent.id)%s.voterSiteCount]
 	}
 	for index, n := range s.nodes {

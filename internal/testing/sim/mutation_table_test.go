@@ -250,6 +250,7 @@ var mutations = []mutation{
 	{"r7-snapshot-before-addition-ignored", "core/consensus/node.go", "built.Snapshot.Metadata.ConfState.Learners = []uint64{uint64(n.id)}", ""},
 	{"r7-snapshot-before-addition-starts-recovery", "engine/replica/raft_message.go", "r.raiseReleasedIndex(m.Snapshot.Index)",
 		"if !slices.Contains(m.Snapshot.Voters, e.self.id) {\nv.markLogLost()\nreturn\n}\nr.raiseReleasedIndex(m.Snapshot.Index)"},
+	{"r7-shared-vote-counts-twice", "core/lease/holder.go", " && !isOmitted[index]", ""},
 	{"r7-added-voter-not-told", "engine/replica/placement.go", "flags |= message.IsRequiredFlag", ""},
 	{"r7-discarded-intents-not-required", "core/lease/intent.go", "c.Acknowledged", "c.MinLeasePosition"},
 	{"r7-discarded-state-not-required", "engine/replica/replica.go", "r.state.MinLeasePosition = storage.GetLaterPosition(r.state.MinLeasePosition, r.state.Log.GetLast())", ""},

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 func TestNodeDrainToleratesOtherSiteFailures(t *testing.T) {
@@ -19,5 +17,5 @@ func TestNodeDrainToleratesOtherSiteFailures(t *testing.T) {
 
 func TestTwoSitesFailAtEachStepOfNodeDrain(t *testing.T) {
 	t.Parallel()
-	assert.Empty(knownissue.ExpectFailure(t, "site-fails-with-two-votes"), listUnavailableDrainSteps(t, 5, nodeIDs{1, 2, 3}))
+	assert.Empty(t, listUnavailableDrainSteps(t, 5, nodeIDs{1, 2, 3}))
 }

@@ -1,18 +1,19 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
 )
 
 func TestSiteFailsAtEachStepOfNodeDrain(t *testing.T) {
 	t.Parallel()
-	assert.Empty(knownissue.ExpectFailure(t, "site-fails-with-two-votes"), listUnavailableDrainSteps(t, 3, nodeIDs{1, 2}))
+	assert.Empty(t, listUnavailableDrainSteps(t, 3, nodeIDs{1, 2}))
 }
 
 // listUnavailableDrainSteps drains the voter of the first site, crashes failedNodes after each number of steps, and returns the
@@ -60,4 +61,54 @@ func listUnavailableDrainSteps(t *testing.T, voterSiteCount int, failedNodes nod
 		}
 	}
 	return stepCounts
+}
+
+var jointVoterScenarios = []scenario{
+	// Nodes 1 and 2 are half of the joint set, as are nodes 3 and 4.
+	{"site-is-cut-off-in-a-joint-set", 3, 0, func(chosen *settings) { chosen.siteNodeCounts[0], chosen.copiesPerSite, chosen.rangeCount = 2, 2, 2 }, func(s *simulation) {
+		s.swapVotersOfSite("site-1")
+		s.distributeConfiguration()
+		s.runUntil(func() bool { return rangelog.IsJoint(s.getNode(1).process.engine.ListCopies()[0].VoterSets[0]) })
+		s.partitionNodes(1, 2)
+		s.runFor(2 * s.leasePeriod)
+		s.waitForVoters(3, 4, 2)
+		s.requireWriteWithin(3, s.leasePeriod)
+		s.requireNoService(1, 2)
+	}},
+}
+
+// swapVotersOfSite gives the voter role of each range to the site's other copy.
+func (s *simulation) swapVotersOfSite(site string) {
+	next, err := topology.Decode(s.cluster.Encode())
+	s.requireNoError(err)
+	next.Version++
+	for _, interval := range next.HolderIntervals[site] {
+		slices.Reverse(interval.Nodes)
+	}
+	next, err = topology.Decode(next.Encode())
+	s.requireNoError(err)
+	s.adoptCluster(next)
+}
+
+// TestJointVoterSeeds moves voter roles within their sites throughout the random faults, without waiting for earlier moves.
+func TestJointVoterSeeds(t *testing.T) {
+	runSeeds(t, max(*seedCount/30, 1), func(seed uint64) {
+		chosen := drawSettings(seed)
+		chosen.voterSiteCount, chosen.copiesPerSite, chosen.standbySettings = 3+2*int(seed%3/2), 2, standbySettings{}
+		chosen.siteNodeCounts = append([]int{2, 2}, slices.Repeat([]int{1}, chosen.voterSiteCount-1)...)
+		violation := runScript(seed, getTraceOutput(), chosen, func(s *simulation) {
+			for range 6 {
+				s.schedule(s.drawDuration(0, s.faultPhase), func() {
+					if !s.isReplacingVoter {
+						s.swapVotersOfSite(drawElement(s.random, "site-1", "site-2"))
+						s.announceCluster()
+					}
+				})
+			}
+			s.runRandomFaults()
+		}).Violation
+		if violation != nil {
+			t.Errorf("seed %d: %v\nreplay: go test ./internal/testing/sim -run TestJointVoterSeeds -first-seed %d -seed-count 1 -trace-events", seed, violation, seed)
+		}
+	})
 }

@@ -88,11 +88,11 @@ var standbyScenarios = []scenario{
 	}},
 }
 
-// waitForVoters waits until the first of ids, which are sorted, has them as the settled voters of every range.
+// waitForVoters waits until the first of ids has them as the settled voters of every range.
 func (s *simulation) waitForVoters(ids ...topology.NodeID) {
 	s.waitUntil("not-replaced", s.getConvergenceTimeout()+2*s.standbyDelay, func() string {
 		p := s.getNode(ids[0]).process
-		if voters := p.cluster.GetVoters(0); !slices.Equal(voters, ids) || p.engine.GetStatus().MovingRangeCount > 0 {
+		if voters := p.cluster.GetVoters(0); !slices.Equal(voters, slices.Sorted(slices.Values(ids))) || p.engine.GetStatus().MovingRangeCount > 0 {
 			return fmt.Sprintf("node %d has or awaits the voters %v, expected %v; the last obstacle is %q", ids[0], voters, ids, s.lastObstacle)
 		}
 		return ""
