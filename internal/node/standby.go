@@ -17,7 +17,13 @@ const supervisionInterval = time.Second
 // supervisionState is what the node's membership.Supervisor has reported.
 type supervisionState struct {
 	moveCount atomic.Uint64
-	obstacle  atomic.Pointer[string]
+	obstacle  atomic.Pointer[moveObstacle]
+}
+
+// moveObstacle holds for one configuration. A move that another node has written first thus shows as none.
+type moveObstacle struct {
+	configurationID topology.ConfigurationID
+	reason          string
 }
 
 // superviseVoters runs a membership.Supervisor while this node votes on the record's range in a cluster with standbys.
@@ -35,7 +41,7 @@ func (s *server) superviseVoters(ctx context.Context) {
 		}
 		report, isPolled := supervisor.Poll(ctx, cluster, s.settings.getSettings().GetStandbyDelay(s.options.Config.StandbyDelay), time.Now())
 		if isPolled {
-			s.supervision.obstacle.Store(&report.Obstacle)
+			s.supervision.obstacle.Store(&moveObstacle{cluster.GetID(), report.Obstacle})
 		}
 		if report.Move != (membership.VoterMove{}) {
 			s.supervision.moveCount.Add(1)
@@ -46,8 +52,8 @@ func (s *server) superviseVoters(ctx context.Context) {
 
 func (s *server) describeStandbys(cluster *topology.Cluster) status.Standbys {
 	result := status.Standbys{AutomaticVoterMoveCount: s.supervision.moveCount.Load()}
-	if obstacle := s.supervision.obstacle.Load(); obstacle != nil {
-		result.VoterMoveObstacle = *obstacle
+	if obstacle := s.supervision.obstacle.Load(); obstacle != nil && obstacle.configurationID == cluster.GetID() {
+		result.VoterMoveObstacle = obstacle.reason
 	}
 	for _, site := range cluster.Sites {
 		if site.Name == s.self.Site {

@@ -4,6 +4,8 @@ package e2e
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -29,8 +31,22 @@ func TestStandbyReplacesAVoter(t *testing.T) {
 		return nil
 	})
 	d.stopNode("b-0", syscall.SIGKILL)
-	require.Contains(t, d.runTool("recover"), "All 16 ranges serve")
 	d.requireKeys("d-0", keys)
+
+	// Only the standby keeps its data, and cluster.toml still names c as a voter.
+	d.stopNode("a-0", syscall.SIGKILL)
+	for _, name := range []string{"a-0", "b-0"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(d.directory, fmt.Sprint("data-", d.loadConfig().Cluster.FindNode(name).ID))))
+		d.startNode(name)
+	}
+	waitUntil(t, func() error {
+		if report := d.runTool("status", "--json"); !strings.Contains(report, `"reachable_node_count": 3`) {
+			return fmt.Errorf("expected three reachable nodes:\n%s", report)
+		}
+		return nil
+	})
+	require.Contains(t, d.runTool("recover", "--accept-data-loss", "--absent=c"), "this command resumed 16")
+	d.requireKeys("a-0", keys)
 
 	d.runTool("site", "set-standbys", "c")
 	cluster := d.loadConfig().Cluster
