@@ -18,7 +18,9 @@ func TestJointQuorumsAreTheMajoritiesOfBothSets(t *testing.T) {
 				require.False(t, IsJoint(slices.Sorted(slices.Values(joint))))
 				for mask := range 1 << 8 {
 					isCounted := func(id topology.NodeID) bool { return mask>>id&1 == 1 }
-					isMajority := func(voters []topology.NodeID) bool { return 2*len(slices.DeleteFunc(slices.Clone(voters), isCounted)) < len(voters) }
+					isMajority := func(voters []topology.NodeID) bool {
+						return 2*len(slices.DeleteFunc(slices.Clone(voters), isCounted)) < len(voters)
+					}
 					var values []int
 					for _, id := range joint {
 						values = append(values, mask>>id&1)
