@@ -44,14 +44,16 @@ for pipeline_depth in 1 16; do
   done
 done
 
-# Each of 16 connections waits for its error, and sends the next script.
-for flood in '' 'EVAL_RO 1' 'EVAL 1' 'EVAL 0'; do
+# Each of 16 connections waits for its reply, and sends the next command. SET is a control.
+loop='repeat--[[]]until(nil)'
+for flood in '' 'SET key value' "EVAL $loop 1 key" "EVAL_RO $loop 1 key" "EVAL $loop 0"; do
   flood_ids=()
   for index in ${flood:+$(seq 16)}; do
-    taskset -c "$CLIENT_CPUS" valkey-cli -p "$port" -r -1 "${flood% *}" 'while true do end' "${flood#* }" "flood:$index" >/dev/null &
+    # shellcheck disable=SC2086
+    taskset -c "$CLIENT_CPUS" valkey-cli -p "$port" -r -1 ${flood/key/flood:$index} >/dev/null &
     flood_ids+=($!)
   done
   # shellcheck disable=SC2086
-  run_client --duration 5 --rps 2000 -c 10 MGET $keys | awk -v flood="${flood:-none}" '{ printf "flood %-9s  check p50 %s ms, p99 %s ms, maximum %s ms\n", flood, $4, $6, $7 }'
+  run_client --duration 5 --rps 2000 -c 10 MGET $keys | awk -v flood="${flood:-none}" '{ printf "flood %-36s  check p50 %s ms, p99 %s ms, maximum %s ms\n", flood, $4, $6, $7 }'
   if [[ $flood ]]; then kill "${flood_ids[@]}" && wait "${flood_ids[@]}" || true; fi
 done

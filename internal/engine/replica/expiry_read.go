@@ -71,7 +71,7 @@ func (op *operation) evaluateRead(v *lease.View, records []storage.Record, allow
 	default:
 		now.Earliest = 0 // The expiration times are decided as of the start of the read.
 		if allowsLongScripts {
-			return request.Evaluate(records, now).Reply, nil
+			return request.EvaluateLongRead(records, now), nil
 		}
 		return request.EvaluateShortRead(records, now), nil
 	}

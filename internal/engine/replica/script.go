@@ -9,8 +9,8 @@ import (
 	"github.com/leasekv/leasekv/internal/redis/script"
 )
 
-// maxLongScriptReadCount bounds the wait of a long read-only script to about a second.
-const maxLongScriptReadCount = 256
+// maxLongScriptReadCount bounds the wait of a long read-only script to about two seconds.
+const maxLongScriptReadCount = 128
 
 var replyTooManyLongScripts = command.AppendError(nil, command.ErrTooManyLongScripts)
 

@@ -2,6 +2,7 @@ package command
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
@@ -69,6 +70,7 @@ type evaluation struct {
 	scriptExpiryKeyIndexes []int
 	// If isShort is set, a script that exceeds MaxShortScriptStepCount or is not compiled sets isIncomplete, which invalidates reply.
 	isShort, isIncomplete bool
+	pause                 func() // See script.Call.
 }
 
 // Evaluate returns the outcome of the request, given records[i] for Keys[i]. It modifies neither.
@@ -95,6 +97,13 @@ func (r *Request) EvaluateShortRead(records []storage.Record, now clock.Interval
 		return outcome.Reply
 	}
 	return nil
+}
+
+// EvaluateLongRead returns the reply of Evaluate for a read. Its scripts sleep between slices of their steps, because the
+// kernel lets a busy thread delay the next check for milliseconds.
+func (r *Request) EvaluateLongRead(records []storage.Record, now clock.Interval) []byte {
+	e := evaluation{now: now, pause: func() { time.Sleep(200 * time.Microsecond) }}
+	return e.evaluateRequest(r, records).Reply
 }
 
 func (e *evaluation) evaluateRequest(r *Request, records []storage.Record) Outcome {

@@ -72,7 +72,7 @@ func (c *connection) evaluateKeylessRequest(request *command.Request) error {
 			return command.ErrTooManyLongScripts
 		}
 		defer c.server.longScripts.Release(1)
-		reply = request.Evaluate(nil, now).Reply
+		reply = request.EvaluateLongRead(nil, now)
 	}
 	c.output = append(c.output, reply...)
 	return nil

@@ -24,6 +24,8 @@ type Call struct {
 	RandomSeed uint64
 	// UsedStepCount is the part of MaxStepCount that earlier scripts of the same transaction have used.
 	UsedStepCount int
+	// Pause, if not nil, is called about every 0.2 ms of the run.
+	Pause func()
 }
 
 // Result describes a run.
@@ -70,6 +72,7 @@ func getExecution(s *lua.State) *execution { return s.Context.(*execution) }
 func (s *Script) Run(buffer []byte, call Call) (reply []byte, result Result) {
 	e := executionPool.Get().(*execution)
 	e.Call, e.freeReplyBuffer = call, e.replyBuffer[:0]
+	e.state.Pause = call.Pause
 	stepCount, failure := e.state.RunWithBudget(MaxStepCount-call.UsedStepCount, call.RandomSeed, func() {
 		reply = e.appendReply(buffer, e.state.CallFunction(s.main), 0)
 	})

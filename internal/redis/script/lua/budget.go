@@ -30,8 +30,26 @@ const (
 func (s *State) ChargeSteps(stepCount int) {
 	s.remainingStepCount -= stepCount
 	if s.remainingStepCount < 0 {
+		s.startNextSlice()
+	}
+}
+
+// sliceStepCount is the part of the budget between two calls of State.Pause. It takes about 0.2 ms.
+const sliceStepCount = 16 << 10
+
+func (s *State) startNextSlice() {
+	stepCount := s.remainingStepCount + s.laterStepCount
+	if stepCount < 0 {
 		panic(errStepLimit)
 	}
+	if s.setBudget(stepCount); s.Pause != nil {
+		s.Pause()
+	}
+}
+
+func (s *State) setBudget(stepCount int) {
+	s.remainingStepCount = min(stepCount, sliceStepCount)
+	s.laterStepCount = stepCount - s.remainingStepCount
 }
 
 // ChargeBytes pays for allocating, copying, hashing or comparing size bytes.

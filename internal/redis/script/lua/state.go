@@ -29,6 +29,8 @@ var builtinLocation = &location{}
 
 // State runs one program at a time. It keeps no value between runs. The zero State is ready for use.
 type State struct {
+	// Pause, if not nil, is called between the slices of a long run.
+	Pause func()
 	// Context belongs to the builtins of other packages.
 	Context any
 
@@ -40,17 +42,18 @@ type State struct {
 
 // run is the part of a State that each run resets.
 type run struct {
-	remainingStepCount int
-	line               int       // Of the last statement that began.
-	function           *function // The innermost Lua function.
-	base               int       // The stack index of its first variable.
-	resultBase         int       // The stack index of the values of a return statement, or of the arguments of a tail call.
-	tailCallee         *function
-	goDepth            int // An upper bound of the nesting of evaluators.
-	chargedGoDepth     int
-	raised             *raisedError // The error that the current panic carries.
-	objectIDs          map[Value]int
-	random             randomSource
+	// The budget is the sum of those of the current slice and of the later ones.
+	remainingStepCount, laterStepCount int
+	line                               int       // Of the last statement that began.
+	function                           *function // The innermost Lua function.
+	base                               int       // The stack index of its first variable.
+	resultBase                         int       // The stack index of the values of a return statement, or of the arguments of a tail call.
+	tailCallee                         *function
+	goDepth                            int // An upper bound of the nesting of evaluators.
+	chargedGoDepth                     int
+	raised                             *raisedError // The error that the current panic carries.
+	objectIDs                          map[Value]int
+	random                             randomSource
 }
 
 // Failure is the error that ended a run.
@@ -72,10 +75,11 @@ func (s *State) RunWithBudget(stepCount int, randomSeed uint64, body func()) (us
 		s.stack = make([]Value, 0, retainedStackSize)
 	}
 	retainedStack := s.stack
-	s.remainingStepCount, s.line = stepCount, 1
+	s.setBudget(stepCount)
+	s.line = 1
 	s.random.setSeed(uint32(randomSeed ^ randomSeed>>32))
 	defer func() {
-		usedStepCount = max(0, stepCount-max(0, s.remainingStepCount))
+		usedStepCount = max(0, stepCount-max(0, s.remainingStepCount+s.laterStepCount))
 		switch cause := recover().(type) {
 		case nil:
 		case *raisedError:
