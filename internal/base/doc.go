@@ -1,6 +1,7 @@
 // Package base groups utilities that know nothing of ranges, leases or nodes. They import no other group.
 //
 //   - Time: clock (elapsed time, and wall time with an error bound), timer, retry.
+//   - Sockets: eventloop.
 //   - Memory: bufferpool, cpucache, heapfault.
 //   - Encodings and files: wire, textfile, revocation, logqueue.
 package base

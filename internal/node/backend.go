@@ -19,6 +19,26 @@ func (s *server) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.
 	return s.getEngines().ReadLocal(s.GetCluster().LocateHashedKeys(slot, keys), keys, records, buffer)
 }
 
+// ReadCached implements resp.Backend.
+func (s *server) ReadCached(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (clock.Interval, bool) {
+	if s.isRemoved.Load() {
+		return clock.Interval{}, false
+	}
+	rangeID := s.GetCluster().LocateHashedKeys(slot, keys)
+	return s.getEngines().GetEngine(rangeID).ReadCached(rangeID, keys, records, buffer)
+}
+
+// GetClockWait implements resp.Backend.
+func (s *server) GetClockWait(slot topology.Slot, keys [][]byte) (time.Duration, bool) {
+	rangeID := s.GetCluster().LocateHashedKeys(slot, keys)
+	return s.getEngines().GetEngine(rangeID).GetKeysClockWait(rangeID, keys)
+}
+
+func (s *server) recordDelayedRead(latency time.Duration) {
+	s.latencies.reads.Record(latency, 1)
+	s.getEngines().RecordRepeatedRead()
+}
+
 // Submit implements resp.Backend.
 func (s *server) Submit(request *command.Request, done func(reply []byte, isLocal bool)) {
 	done = s.latencies.timeRequest(request, done)

@@ -29,7 +29,7 @@ func (s *server) createClientServer() (func() error, error) {
 		NodeID: s.self.ID, Version: s.options.Version, KeyScanner: keyscan.NewLimitedScanner(scanner, s.getMaxUntrustedConnections()/2), RecordLocalRead: s.latencies.reads.Record,
 		MaxTotalMemory: int(s.capacity.limits.GetScalableMemoryBytes() / 8), MaxConnections: int(s.capacity.limits.GetBaseMemoryBytes() / memoryPerConnection),
 		GetClusterClientAddress: s.options.Config.GetClusterClientAddress, GetUsage: s.getUsage, CheckServing: s.checkServing, IsRestarted: s.hadClusterID,
-		CursorTags: s.loadCursorTags(), SaveCursorTags: s.saveCursorTags,
+		CursorTags: s.loadCursorTags(), SaveCursorTags: s.saveCursorTags, RecordDelayedRead: s.recordDelayedRead,
 	}
 	options.MaxConnections = min(options.MaxConnections, int(s.capacity.limits.GetClientFileCount()))
 	if s.credentials != nil {
@@ -39,7 +39,10 @@ func (s *server) createClientServer() (func() error, error) {
 	if store, isLog := s.store.(*logstore.Store); isLog {
 		options.PrefetchKeys = func(slots []topology.Slot, keys, values [][]byte) { s.prefetchKeys(store, slots, keys, values) }
 	}
-	s.clients = resp.NewServer(s, options)
+	var err error
+	if s.clients, err = resp.NewServer(s, options); err != nil {
+		return nil, err
+	}
 	s.readDelay.clients.Store(s.clients)
 	s.adminRoutes = append(s.adminRoutes, s.slotMonitor.NewHeartbeatRoute())
 	return s.slotMonitor.Start(slotmonitor.Options{Node: s, Self: s.self, NewClient: s.newNodeClient, NotifyClients: s.clients.UpdateSlotMap}), nil

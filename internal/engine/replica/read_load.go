@@ -33,7 +33,7 @@ func (r *replica) loadVisibleRecords(keys [][]byte, maxSize int, shouldAwaitRepa
 			}
 			records[index] = command.UnloadedRecord
 			if size <= command.MaxReplySize {
-				isLoaded = r.loadRecords(v, v.VisibleIndex, keys[index:index+1], hashes[index:], records[index:], new([]byte), shouldAwaitRepair)
+				isLoaded = r.loadRecords(storage.Store.TryGet, v, v.VisibleIndex, keys[index:index+1], hashes[index:], records[index:], new([]byte), shouldAwaitRepair)
 				size += len(records[index].Value)
 			}
 		}

@@ -23,10 +23,13 @@ func (r *replica) publishView() {
 	r.view.Store(lease.BuildView(&r.state, r.lease, r.promises.Postponement, r.generation))
 }
 
+// recordGetter is storage.Store.TryGet or storage.Store.GetCached.
+type recordGetter func(store storage.Store, rangeID topology.RangeID, key, buffer []byte) (storage.Record, []byte, error)
+
 // loadRecords reads the keys as of visibleIndex. It fails if the store has moved past that index meanwhile, or if
 // *buffer grows large: only the engine bounds the number of concurrent large reads. At a damaged record it fails,
 // unless shouldAwaitRepair is set and returns true.
-func (r *replica) loadRecords(v *lease.View, visibleIndex uint64, keys [][]byte, hashes []rangelog.KeyHash, records []storage.Record, buffer *[]byte, shouldAwaitRepair func() bool) bool {
+func (r *replica) loadRecords(getRecord recordGetter, v *lease.View, visibleIndex uint64, keys [][]byte, hashes []rangelog.KeyHash, records []storage.Record, buffer *[]byte, shouldAwaitRepair func() bool) bool {
 	unstored := v.Entries[:visibleIndex-v.StoredIndex]
 	for index, key := range keys {
 		if len(unstored) > 0 {
@@ -39,12 +42,12 @@ func (r *replica) loadRecords(v *lease.View, visibleIndex uint64, keys [][]byte,
 			return false
 		}
 		var err error
-		records[index], *buffer, err = r.engine.options.Store.TryGet(r.id, key, *buffer)
+		records[index], *buffer, err = getRecord(r.engine.options.Store, r.id, key, *buffer)
 		if shouldAwaitRepair != nil && errors.Is(err, storage.ErrRepairPending) && shouldAwaitRepair() {
 			records[index], *buffer, err = r.engine.options.Store.Get(r.id, key, *buffer)
 		}
 		if err != nil {
-			if !errors.Is(err, storage.ErrRepairPending) {
+			if !errors.Is(err, storage.ErrRepairPending) && !errors.Is(err, storage.ErrNotCached) {
 				r.engine.options.Host.Fail(fmt.Errorf("read from range %d: %w", r.id, err))
 			}
 			return false
@@ -59,6 +62,15 @@ func (r *replica) loadRecords(v *lease.View, visibleIndex uint64, keys [][]byte,
 // ReadLocal implements rule R4 for a read that needs no waiting. It is safe for concurrent use, takes no lock,
 // and does not allocate for up to eight keys. The interval is the time against which deadlines are evaluated.
 func (e *Engine) ReadLocal(rangeID topology.RangeID, keys [][]byte, records []storage.Record, buffer *[]byte) (clock.Interval, bool) {
+	return e.readUnderLease(storage.Store.TryGet, rangeID, keys, records, buffer)
+}
+
+// ReadCached is ReadLocal, but also declines a read that would wait for the disk.
+func (e *Engine) ReadCached(rangeID topology.RangeID, keys [][]byte, records []storage.Record, buffer *[]byte) (clock.Interval, bool) {
+	return e.readUnderLease(storage.Store.GetCached, rangeID, keys, records, buffer)
+}
+
+func (e *Engine) readUnderLease(getRecord recordGetter, rangeID topology.RangeID, keys [][]byte, records []storage.Record, buffer *[]byte) (clock.Interval, bool) {
 	r := e.replicas[rangeID].Load()
 	if r == nil {
 		return clock.Unbounded, false
@@ -83,7 +95,7 @@ func (e *Engine) ReadLocal(rangeID topology.RangeID, keys [][]byte, records []st
 			}
 		}
 	}
-	if !r.loadRecords(v, visibleIndex, keys, hashes, records, buffer, nil) {
+	if !r.loadRecords(getRecord, v, visibleIndex, keys, hashes, records, buffer, nil) {
 		return now, false
 	}
 	undecided, _ := e.finishRecords(v, visibleIndex, e.getReadTime(v, now), keys, records)

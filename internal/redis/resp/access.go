@@ -126,7 +126,7 @@ func isAdministrativeAction(spec *command.Spec, arguments [][]byte) bool {
 // awaitCurrentUsers counts from the arrival of the command, so that the waits of a pipeline do not add up.
 func (c *connection) awaitCurrentUsers() error {
 	if check := c.server.options.CheckUsersConfirmed; check != nil && check(time.Time{}) != nil {
-		c.sendOutput()
+		c.prepareWait()
 		err := check(c.getWriteStartTime().Add(maxConfirmationWait))
 		c.confirmationWaitEndedAt = time.Now()
 		return err

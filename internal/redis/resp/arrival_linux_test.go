@@ -124,7 +124,10 @@ func TestBulkWriteCountsFromTheLaterOfItsArrivalAndTheLastReply(t *testing.T) {
 	site := startSite(t, Options{AnswerTimeout: testTimeout})
 	site.holdRequests()
 	detector, client := connectDetector(t)
-	c := newConnection(site.servers[0], detector.Socket, 1)
+	socket, err := site.servers[0].poller.AdoptConnection(detector.Socket.(*net.TCPConn))
+	require.NoError(t, err)
+	defer socket.Close()
+	c := newConnection(site.servers[0], socket, 1)
 	c.resetAccess()
 	c.acquireWorkspace()
 	c.priority = LowClientPriority

@@ -2,6 +2,8 @@
 package resp
 
 import (
+	"time"
+
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
@@ -14,6 +16,11 @@ type Backend interface {
 	// The keys belong to slot. Values are appended to *buffer or alias immutable memory. An expired record does not exist,
 	// but keeps its ExpiresAt.
 	ReadLocal(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (now clock.Interval, isServed bool)
+	// ReadCached is ReadLocal, but also declines a read that would wait for the disk.
+	ReadCached(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (now clock.Interval, isServed bool)
+	// GetClockWait returns the time after which ReadLocal will probably serve keys that it has just declined. It reports
+	// false if they wait for more than the clock. It does not block.
+	GetClockWait(slot topology.Slot, keys [][]byte) (delay time.Duration, isBrief bool)
 	// Submit executes request, which it retains, and calls done exactly once, within 4 s and its ExtraTimeout, with the encoded reply,
 	// which may be an error. done must not block or call the Backend. Writes to one slot that one goroutine submits
 	// take effect in that order. isLocal reports that a read was answered inside this site.

@@ -2,13 +2,13 @@ package resp
 
 import (
 	"bytes"
-	"net"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/eventloop"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/storage"
@@ -23,12 +23,15 @@ const (
 	maxPooledSize = 2 << 20
 	// maxRetainedSize is the same for a connection that waits, of which there may be many.
 	maxRetainedSize = 2 * outputBatchSize
+	// maxLoopTime is the time after which a connection with further input leaves the event loop.
+	maxLoopTime = 200 * time.Microsecond
 )
 
 // workspace is the memory that a connection needs while it has input. An idle connection holds none.
 type workspace struct {
-	parser     protocol.Parser
-	prefetcher prefetcher
+	parser      protocol.Parser
+	prefetcher  prefetcher
+	delayedRead delayedRead
 	// input holds unparsed bytes. It is backed by inputArray unless a command is larger than that.
 	input []byte
 	// output holds replies that follow every reply in the pipeline.
@@ -50,7 +53,8 @@ var workspacePool = sync.Pool{New: func() any {
 	return w
 }}
 
-// connection is one client. Except for pipeline, its fields belong to the goroutine that runs serve.
+// connection is one client. Except for pipeline, its fields belong to the connection's goroutine: the one that runs
+// handleInput, or else serve. handleInput starts on an event loop, so socket.LeaveLoop must precede anything slow.
 type connection struct {
 	*workspace
 	server *Server
@@ -81,7 +85,7 @@ type connection struct {
 	pipeline pipeline
 }
 
-func newConnection(server *Server, transport net.Conn, id int64) *connection {
+func newConnection(server *Server, transport *eventloop.Socket, id int64) *connection {
 	c := &connection{skippedKeyCount: drawSkipCount(), server: server, id: id, session: session{protocol: 2}}
 	c.socket.setTransport(transport, server)
 	c.pipeline.server, c.pipeline.socket, c.pipeline.abandonment = server, &c.socket, &c.abandonment
@@ -101,6 +105,7 @@ func (c *connection) serve() {
 			c.socket.poll(c.handleInput)
 		}
 	}
+	c.submitDelayedRead()
 	c.resetSession()
 	if c.workspace != nil {
 		c.server.memory.addUsage(-c.getInputCharge())
@@ -116,15 +121,22 @@ func (c *connection) shouldStop() bool { return c.isClosing || c.pipeline.isInpu
 // handleInput executes all available input. It returns false to wait for more.
 func (c *connection) handleInput() (isFinished bool) {
 	c.acquireWorkspace()
-	for !c.shouldStop() {
-		size, err := c.socket.receive(c.input[len(c.input):cap(c.input)])
+	c.resumeDelayedRead()
+	var firstInputEndedAt time.Time
+	for !c.shouldStop() && !c.hasDelayedRead() {
+		size, err := c.socket.receive(c.input[len(c.input):cap(c.input)], &c.tlsRecords, c.pipeline.isBusy.Load())
 		if size > 0 {
+			if size > inputBufferSize/2 || c.getInputCharge() > 0 || !firstInputEndedAt.IsZero() && c.waitStartedAt.Sub(firstInputEndedAt) > maxLoopTime {
+				c.socket.LeaveLoop()
+			}
 			c.abandonment.RecordRead(size, c.waitStartedAt)
 			c.consumeInput(size)
-			c.waitStartedAt = time.Now()
+			if c.waitStartedAt = time.Now(); firstInputEndedAt.IsZero() {
+				firstInputEndedAt = c.waitStartedAt
+			}
 		}
 		if err == syscall.EAGAIN { //nolint:errorlint // It is never wrapped, and this is the hot path.
-			if c.socket.startWait() {
+			if c.hasDelayedRead() || c.socket.startWait() {
 				break
 			}
 			continue
@@ -168,7 +180,7 @@ func (c *connection) dropBuffersAbove(capacity int) {
 }
 
 func (c *connection) releaseWorkspace() {
-	if len(c.input) > 0 {
+	if len(c.input) > 0 || c.hasDelayedRead() {
 		c.dropBuffersAbove(maxRetainedSize)
 		return
 	}
@@ -205,7 +217,7 @@ func (c *connection) consumeInput(size int) {
 		}
 		// A client that does not read leaves a whole batch in the budget, so batches are small while over half of that is used.
 		if len(c.output) >= outputBatchSize || len(c.output) >= initialOutputSize && c.server.memory.isAboveHalfLimit() {
-			c.sendOutput()
+			c.prepareWait()
 			// Otherwise each connection with a backlog runs for a whole time slice before the engine renews a lease.
 			c.yieldProcessor()
 		}
@@ -248,6 +260,12 @@ func (c *connection) retainInput(unparsed []byte) error {
 		c.input = append(c.input[:0], unparsed...)
 	}
 	return nil
+}
+
+// prepareWait keeps a slow command from delaying other connections, and the earlier replies of this one.
+func (c *connection) prepareWait() {
+	c.socket.LeaveLoop()
+	c.sendOutput()
 }
 
 // sendOutput writes the buffered replies, or queues them if earlier ones are unsent or the socket is full.

@@ -7,18 +7,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/script"
 )
-
-// maxPooledKeyCount bounds the keys of a command that is read without allocating.
-const maxPooledKeyCount = 64
-
-// readSampleInterval is the number of a connection's local reads for each that is timed. It is prime, so that the
-// sample does not follow a pattern of the client's pipeline.
-const readSampleInterval = 127
 
 // handler executes a command that is not a request. It appends to the output, or returns an error reply.
 type handler func(c *connection, arguments [][]byte) error
@@ -59,8 +51,15 @@ func (c *connection) executeCommand(arguments [][]byte) {
 	isWatched := c.transaction != nil && (len(c.watchSet.watches) > 0 || c.watchSet.hasFailed)
 	if err := c.dispatchCommand(arguments); err != nil {
 		c.replyWithError(arguments[0], err, isWatched)
-	} else if size := len(c.output) - c.replyOffset; size > outputBatchSize {
-		// Only commands without effect have large immediate replies.
+	} else {
+		c.limitImmediateReply()
+	}
+}
+
+// limitImmediateReply may discard the current reply. Only commands without effect have large ones.
+func (c *connection) limitImmediateReply() {
+	if size := len(c.output) - c.replyOffset; size > outputBatchSize {
+		c.socket.LeaveLoop()
 		if err := c.server.memory.checkMemoryLimit(size, 0); err != nil {
 			c.output = append(c.output[:c.replyOffset], encodeDiscardedReply(true, err)...)
 		}
@@ -119,11 +118,30 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 		c.watchSet.hasFailed = c.watchSet.hasFailed || spec.Name == "watch"
 		return protocol.ErrCaching
 	case spec.FirstKey == 0 || spec.Flags&command.FlagTransaction != 0:
+		if !isNonBlocking(spec, arguments) {
+			c.socket.LeaveLoop()
+		}
 		defer c.publishIdentity()
 		return handlers[spec.Name](c, arguments)
 	case spec.Flags&command.FlagRead != 0 && c.readLocally(spec, compiled, arguments):
 		return nil
 	}
+	return c.submitCommand(spec, arguments)
+}
+
+// isNonBlocking reports whether a handler may start on the event loop. Those are frequent, and leave it before they wait.
+func isNonBlocking(spec *command.Spec, arguments [][]byte) bool {
+	switch spec.Name {
+	case "ping", "echo", "multi", "exec":
+		return true
+	case "client":
+		return bytes.EqualFold(arguments[1], []byte("clock")) || bytes.EqualFold(arguments[1], []byte("deadline"))
+	default:
+		return false
+	}
+}
+
+func (c *connection) submitCommand(spec *command.Spec, arguments [][]byte) error {
 	request, err := command.Parse(c.protocol, arguments)
 	if errors.Is(err, command.ErrCrossSlot) && spec.Flags&command.FlagSplit != 0 {
 		return c.submitPerSlot(spec, arguments)
@@ -149,75 +167,6 @@ func dropRepeatedOption(spec *command.Spec, arguments [][]byte) [][]byte {
 	return slices.Concat(arguments[:2], options)
 }
 
-// readLocally answers a read if that needs no waiting. It does not allocate for a few keys. compiled is nil except for a script command.
-func (c *connection) readLocally(spec *command.Spec, compiled *script.Script, arguments [][]byte) (isServed bool) {
-	keys := spec.GetReadKeys(arguments)
-	if len(keys) > command.MaxKeyCount || c.pipeline.hasUnfinishedRequest(keys) {
-		return false
-	}
-	var startedAt time.Time
-	if c.server.options.RecordLocalRead != nil && (c.pipeline.localReadCount.Load()+uint64(c.id))%readSampleInterval == 0 {
-		startedAt = time.Now()
-	}
-	records := slices.Grow(c.records[:0], len(keys))[:len(keys)]
-	c.values = c.values[:0]
-	var now clock.Interval
-	// Each run of keys in one slot is read atomically, and so is a command on one slot.
-	for start, slot := 0, c.prefetcher.getSlot(0, keys[0]); start < len(keys); {
-		end, nextSlot := start+1, slot
-		for ; end < len(keys); end++ {
-			if nextSlot = c.prefetcher.getSlot(end, keys[end]); nextSlot != slot {
-				break
-			}
-		}
-		if compiled != nil && end < len(keys) {
-			return false
-		}
-		if now, isServed = c.pipeline.readLocal(slot, keys[start:end], records[start:end], &c.values); !isServed {
-			return false
-		}
-		start, slot = end, nextSlot
-	}
-	if spec.MayRepeatLargeValue(arguments, records) {
-		return false
-	}
-	if compiled == nil {
-		c.output = spec.AppendReadReply(c.output, c.protocol, arguments, records, now)
-	} else if c.output, isServed = spec.AppendShortScriptReply(c.output, c.protocol, compiled, arguments, records, now); !isServed {
-		return false
-	}
-	c.pipeline.localReadCount.Add(1)
-	if !startedAt.IsZero() {
-		c.recordLocalRead(spec, keys, time.Since(startedAt))
-	}
-	return true
-}
-
-func (c *connection) recordLocalRead(spec *command.Spec, keys [][]byte, duration time.Duration) {
-	if c.server.options.RecordLocalRead(duration, readSampleInterval); duration >= c.server.options.SlowReadThreshold {
-		c.pipeline.recordSlowCommand(duration, func() (string, string, [][]byte) { return spec.Name, "the disk or the CPU", keys })
-	}
-}
-
-// evaluateLocally returns the reply to request if that is a read which needs no waiting, and otherwise nil.
-func (c *connection) evaluateLocally(request *command.Request) []byte {
-	if !request.IsReadOnly || c.pipeline.hasUnfinishedRequest(request.Keys) {
-		return nil
-	}
-	records := slices.Grow(c.records[:0], len(request.Keys))[:len(request.Keys)]
-	c.values = c.values[:0]
-	now, isServed := c.pipeline.readLocal(request.Slot, request.Keys, records, &c.values)
-	if !isServed || request.WatchesExpiredKey(records) || request.MayRepeatLargeValue(records) {
-		return nil
-	}
-	request.Scripts = &c.server.scripts.Cache
-	reply := request.EvaluateShortRead(records, now)
-	if reply != nil {
-		c.pipeline.localReadCount.Add(1)
-	}
-	return reply
-}
-
 // getReceiveTime reads the clock once per input, and never for input that consists of local reads.
 func (c *connection) getReceiveTime() time.Time {
 	if c.receivedAt.IsZero() {
@@ -227,7 +176,7 @@ func (c *connection) getReceiveTime() time.Time {
 }
 
 func (c *connection) submitRequests(merge func([][]byte) []byte, requests ...*command.Request) *pendingReply {
-	c.sendOutput()
+	c.prepareWait() // Backend.Submit may run the engine.
 	for _, request := range requests {
 		request.User, request.IsUrgent = c.getUserName(), c.priority == HighClientPriority
 		request.Scripts = &c.server.scripts.Cache

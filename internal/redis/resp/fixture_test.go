@@ -49,6 +49,9 @@ type fakeBackend struct {
 	stoppedTime atomic.Pointer[time.Time]
 	// If heldTimers is set, it receives each timer of Server.startTimer, which then does not fire by itself.
 	heldTimers atomic.Pointer[chan heldTimer]
+	// If getClockDelay is set, every read that is not local waits only for the clock.
+	getClockDelay atomic.Pointer[func() time.Duration]
+	diskReads     chan struct{}
 
 	mutex      sync.RWMutex
 	records    map[string]storage.Record
@@ -62,7 +65,28 @@ type fakeBackend struct {
 
 var testTime = clock.Interval{Earliest: 1.8e18, Latest: 1.8e18}
 
+func (b *fakeBackend) GetClockWait(topology.Slot, [][]byte) (time.Duration, bool) {
+	if getDelay := b.getClockDelay.Load(); getDelay != nil {
+		return (*getDelay)(), true
+	}
+	return 0, false
+}
+
+func (b *fakeBackend) ReadCached(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (clock.Interval, bool) {
+	if string(keys[0]) == uncachedKey {
+		return testTime, false
+	}
+	return b.ReadLocal(slot, keys, records, buffer)
+}
+
+// uncachedKey makes ReadLocal send to diskReads twice, so that a test can observe the start and decide the end.
+const uncachedKey = "uncached"
+
 func (b *fakeBackend) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.Record, _ *[]byte) (clock.Interval, bool) {
+	if string(keys[0]) == uncachedKey {
+		b.diskReads <- struct{}{}
+		b.diskReads <- struct{}{}
+	}
 	b.mutex.RLock()
 	defer b.mutex.RUnlock()
 	for index, key := range keys {
@@ -216,7 +240,7 @@ func startTLSSite(t testing.TB, options Options) *testSite {
 }
 
 func startSite(t testing.TB, options Options) *testSite {
-	site := &testSite{fakeBackend: &fakeBackend{records: map[string]storage.Record{}}}
+	site := &testSite{fakeBackend: &fakeBackend{records: map[string]storage.Record{}, diskReads: make(chan struct{})}}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	var listeners []net.Listener
 	var nodes []topology.Node
@@ -239,7 +263,8 @@ func startSite(t testing.TB, options Options) *testSite {
 		site.clusterClientAddresses = append(site.clusterClientAddresses, clusterListener.Addr().String())
 		options.NodeID, options.KeyScanner = nodes[index].ID, site.fakeBackend
 		options.PrefetchKeys = func([]topology.Slot, [][]byte, [][]byte) {}
-		server := NewServer(site.fakeBackend, options)
+		server, err := NewServer(site.fakeBackend, options)
+		require.NoError(t, err)
 		server.getTime = func() time.Time {
 			return cmp.Or(site.stoppedTime.Load(), new(time.Now())).Add(time.Duration(site.clockOffset.Load()))
 		}

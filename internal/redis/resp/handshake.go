@@ -110,7 +110,7 @@ func (s *Server) completeHandshake(client *socket, timeout time.Duration) error 
 	if client.encrypted == nil {
 		return nil
 	}
-	client.handshake = &handshakeTransport{Conn: client.Conn, server: s, timeout: timeout}
+	client.handshake = &handshakeTransport{Conn: client.Socket, server: s, timeout: timeout}
 	defer func() { client.handshake.releaseToken(); client.handshake = nil }()
 	if err := client.handshake.restartTimeout(); err != nil {
 		return err

@@ -45,7 +45,7 @@ func TestHandshakeOfClosedConnectionTakesNoToken(t *testing.T) {
 	require.NoError(t, client.socket.CloseWrite())
 	waitUntil(t, func() bool {
 		connections := server.listConnections()
-		return len(connections) == 1 && isClosedByPeer(connections[0].socket.Conn)
+		return len(connections) == 1 && isClosedByPeer(connections[0].socket.Socket)
 	})
 	server.handshakes.entryMutex.Unlock()
 	client.expectEOF()

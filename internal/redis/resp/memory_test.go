@@ -20,11 +20,12 @@ func TestSmallCommandsSucceedWhileOthersHoldAllMemory(t *testing.T) {
 }
 
 func TestConnectionKeepsNoLargeBufferAboveHalfTheMemoryLimit(t *testing.T) {
-	c := &connection{server: NewServer(new(fakeBackend), Options{}), workspace: &workspace{values: make([]byte, 1<<20)}}
+	c := &connection{server: startSite(t, Options{}).servers[0], workspace: &workspace{values: make([]byte, 1<<20)}}
 	c.yieldProcessor()
 	require.NotNil(t, c.values)
 	require.Zero(t, c.server.memory.used.Load())
 	c.server.memory.addUsage(c.server.memory.limit)
+	defer c.server.memory.addUsage(-c.server.memory.limit)
 	c.yieldProcessor()
 	require.Nil(t, c.values)
 }

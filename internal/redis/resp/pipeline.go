@@ -98,11 +98,12 @@ func (p *pipeline) stopInput() {
 
 func (p *pipeline) waitUntilIdle() { p.waitUntil(func() bool { return !p.isBusy.Load() }) }
 
-// waitUntil evaluates condition under the mutex.
+// waitUntil evaluates condition under the mutex. Only the connection's goroutine calls it.
 func (p *pipeline) waitUntil(condition func() bool) (hasWaited bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for ; !condition(); hasWaited = true {
+		p.socket.LeaveLoop()
 		p.progress.Wait()
 	}
 	return hasWaited

@@ -15,7 +15,10 @@ func (c *connection) authorizeAndResolveScript(spec *command.Spec, arguments [][
 	if spec.Flags&(command.FlagScript|command.FlagNested) == 0 || c.needsAuthentication() {
 		return spec, nil, c.authorizeCommand(spec, arguments)
 	}
-	spec, compiled, scriptError := c.server.scripts.ResolveScript(spec, arguments, c.sendOutput)
+	if c.hasFurtherInput { // One short script may run on the event loop, but not a pipeline of them.
+		c.socket.LeaveLoop()
+	}
+	spec, compiled, scriptError := c.server.scripts.ResolveScript(spec, arguments, c.prepareWait)
 	switch err := c.authorizeCommand(spec, arguments); {
 	case err != nil:
 		return spec, nil, err
@@ -65,7 +68,7 @@ func (c *connection) evaluateKeylessRequest(request *command.Request) error {
 	now := clock.Interval{Earliest: unixTime, Latest: unixTime}
 	reply := request.EvaluateShortRead(nil, now)
 	if reply == nil {
-		c.sendOutput()
+		c.prepareWait()
 		ctx, cancel := context.WithDeadline(context.Background(), c.getReceiveTime().Add(c.server.options.AnswerTimeout))
 		defer cancel()
 		if c.server.longScripts.Acquire(ctx, 1) != nil {

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/leasekv/leasekv/internal/base/eventloop"
 	"github.com/leasekv/leasekv/internal/cluster/audit"
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
@@ -66,6 +67,8 @@ type Options struct {
 	CheckServing func() error
 	// RecordLocalRead, if not nil, receives a sample of the reads that did not wait. Each stands for weight reads.
 	RecordLocalRead func(latency time.Duration, weight uint64)
+	// RecordDelayedRead, if not nil, receives each read that has waited for the clock without Backend.Submit.
+	RecordDelayedRead func(latency time.Duration)
 	// PrefetchKeys, if not nil, is told of keys that are about to be read. It must not block or retain them. It may
 	// set values[i] to the memory that the read of keys[i] will copy, which the server prefetches but never reads.
 	PrefetchKeys func(slots []topology.Slot, keys, values [][]byte)
@@ -117,6 +120,7 @@ type Server struct {
 	memory       *memoryBudget
 	scopes       scopeTracker
 	inputMonitor InputMonitor
+	poller       *eventloop.Poller
 	// getTime is the clock of slot map changes and redirections, and startTimer is its time.AfterFunc.
 	getTime    func() time.Time
 	startTimer func(time.Duration, func()) *time.Timer
@@ -130,7 +134,7 @@ type Server struct {
 	auditRecorders [auditEventCount]audit.Recorder
 	// These count the connections that have queued writes, and waiting reads.
 	writerCount, readerCount atomic.Int32
-	// connectionGroup counts the goroutines of connections. It is incremented under mutex, before shutdown.
+	// connectionGroup counts the goroutines of connections and listeners. It is incremented under mutex, before shutdown.
 	connectionGroup sync.WaitGroup
 
 	mutex            sync.Mutex
@@ -142,8 +146,12 @@ type Server struct {
 	closedLocalReadCount, closedCommandCount uint64
 }
 
-// NewServer returns a server that executes commands on backend.
-func NewServer(backend Backend, options Options) *Server {
+// NewServer returns a server that executes commands on backend. The caller must call Shutdown.
+func NewServer(backend Backend, options Options) (*Server, error) {
+	poller, err := eventloop.NewPoller()
+	if err != nil {
+		return nil, err
+	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.MaxConnections = cmp.Or(options.MaxConnections, 65536)
 	options.MaxPipelineDepth = cmp.Or(options.MaxPipelineDepth, 16384)
@@ -156,20 +164,22 @@ func NewServer(backend Backend, options Options) *Server {
 	options.AnswerTimeout = cmp.Or(options.AnswerTimeout, protocol.AnswerTimeout-100*time.Millisecond)
 	options.WatchRenewalInterval = cmp.Or(options.WatchRenewalInterval, 15*time.Second)
 	server := &Server{
-		handshakes:  newHandshakeLimiter(),
-		longScripts: semaphore.NewWeighted(1),
-		backend:     backend,
-		options:     options,
-		startTime:   time.Now(),
-		memory:      &memoryBudget{limit: options.MaxTotalMemory},
-		getTime:     time.Now,
-		startTimer:  time.AfterFunc,
-		scopes:      scopeTracker{isRestarted: options.IsRestarted, nodeID: options.NodeID, getSlotMap: backend.GetSlotMap},
-		connections: make(map[*connection]struct{}),
+		handshakes:   newHandshakeLimiter(),
+		longScripts:  semaphore.NewWeighted(1),
+		poller:       poller,
+		inputMonitor: InputMonitor{awaitReaders: poller.AwaitDispatch},
+		backend:      backend,
+		options:      options,
+		startTime:    time.Now(),
+		memory:       &memoryBudget{limit: options.MaxTotalMemory},
+		getTime:      time.Now,
+		startTimer:   time.AfterFunc,
+		scopes:       scopeTracker{isRestarted: options.IsRestarted, nodeID: options.NodeID, getSlotMap: backend.GetSlotMap},
+		connections:  make(map[*connection]struct{}),
 	}
 	server.scopes.savedTags, server.scopes.hashesByTag = options.CursorTags, maps.Clone(options.CursorTags)
 	server.rejections.SetLimit(min(maxRejectionCount, 8+options.MaxConnections/8)) // A low limit may be that of the file descriptors.
-	return server
+	return server, nil
 }
 
 // Serve accepts clients of one kind from a TCP listener until Shutdown, which closes it, and then returns nil.
@@ -180,13 +190,15 @@ func (s *Server) Serve(listener net.Listener, kind ClientKind) error {
 		return listener.Close()
 	}
 	s.listeners = append(s.listeners, listener)
+	s.connectionGroup.Add(1)
+	defer s.connectionGroup.Done()
 	s.mutex.Unlock()
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go s.inputMonitor.SampleSockets(ctx)
 	go s.closeConnectionsAfterPauses(ctx)
 	for {
-		socket, err := listener.Accept()
+		socket, err := s.acceptSocket(listener)
 		switch {
 		case err == nil:
 			s.admitConnection(socket, kind)
@@ -205,7 +217,15 @@ func (s *Server) Serve(listener net.Listener, kind ClientKind) error {
 	}
 }
 
-func (s *Server) admitConnection(transport net.Conn, kind ClientKind) {
+func (s *Server) acceptSocket(listener net.Listener) (*eventloop.Socket, error) {
+	connection, err := listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return s.poller.AdoptConnection(connection.(*net.TCPConn))
+}
+
+func (s *Server) admitConnection(transport *eventloop.Socket, kind ClientKind) {
 	s.mutex.Lock()
 	if !s.isShutDown.Load() && len(s.connections) < s.options.MaxConnections {
 		defer s.mutex.Unlock()
@@ -227,7 +247,7 @@ func (s *Server) admitConnection(transport net.Conn, kind ClientKind) {
 }
 
 // rejectConnection tells a client of the connection limit. Errors only mean that the client is gone.
-func (s *Server) rejectConnection(transport net.Conn) {
+func (s *Server) rejectConnection(transport *eventloop.Socket) {
 	client := new(socket)
 	client.setTransport(transport, s)
 	if s.completeHandshake(client, rejectionTimeout) == nil {
@@ -250,7 +270,7 @@ func (s *Server) removeConnection(client *connection) {
 // that is closed early.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.mutex.Lock()
-	s.isShutDown.Store(true)
+	wasShutDown := s.isShutDown.Swap(true)
 	var err error
 	for _, listener := range s.listeners {
 		err = errors.Join(err, listener.Close())
@@ -265,6 +285,10 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	go func() {
 		s.connectionGroup.Wait()
 		close(finished)
+		if !wasShutDown {
+			_ = s.rejections.Wait() // They return no error.
+			s.poller.Close()
+		}
 	}()
 	select {
 	case <-finished:

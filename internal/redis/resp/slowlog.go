@@ -79,6 +79,8 @@ func (p *pipeline) recordIfSlow(pending *pendingReply) {
 	})
 }
 
+const localWaitCause = "a write in progress, or another node of this site"
+
 // getWaitCause names the longest wait of a task that is answered duration after its command was read.
 func (t *task) getWaitCause(duration time.Duration, isLocal bool) string {
 	switch {
@@ -89,7 +91,7 @@ func (t *task) getWaitCause(duration time.Duration, isLocal bool) string {
 	case t.isWrite:
 		return "admission, commit and release of the write"
 	case isLocal:
-		return "a write in progress, or another node of this site"
+		return localWaitCause
 	default:
 		return "another site, for lack of a lease or to expire a key"
 	}

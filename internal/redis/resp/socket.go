@@ -2,12 +2,15 @@ package resp
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"io"
 	"net"
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/leasekv/leasekv/internal/base/eventloop"
 )
 
 // lingerTimeout bounds the wait for a client to close its side after the last reply.
@@ -16,15 +19,14 @@ const lingerTimeout = 100 * time.Millisecond
 // socket is a client's TCP connection. As a net.Conn it is the transport under crypto/tls, which it lets the
 // connection's goroutine use without blocking.
 type socket struct {
-	net.Conn
+	*eventloop.Socket
 	// encrypted is nil without TLS.
 	encrypted    *tls.Conn
 	writeTimeout time.Duration
 
-	// These fields belong to the connection's goroutine. descriptor is valid while isPolled is set.
+	// These fields belong to the connection's goroutine. descriptor is valid during poll.
 	descriptor int
 	handshake  *handshakeTransport // Nil outside the TLS handshake.
-	isPolled   bool
 	arrivals   *ArrivalTracker
 	// readStartedAt precedes the last system call that read the socket.
 	readStartedAt time.Time
@@ -41,38 +43,40 @@ type socket struct {
 }
 
 // setTransport must be followed by closeGracefully.
-func (s *socket) setTransport(transport net.Conn, server *Server) {
+func (s *socket) setTransport(transport *eventloop.Socket, server *Server) {
 	options := &server.options
-	s.Conn, s.writeTimeout, s.arrivals = transport, options.WriteTimeout, server.inputMonitor.TrackSocket(transport)
+	s.Socket, s.writeTimeout, s.arrivals = transport, options.WriteTimeout, server.inputMonitor.TrackSocket(transport)
 	if options.TLSConfig != nil {
 		s.encrypted = tls.Server(s, options.TLSConfig)
 	}
 }
 
 // poll calls handleInput whenever input may be available, until it returns true or the read deadline passes.
-// Errors only mean that the client is gone.
 func (s *socket) poll(handleInput func() (isFinished bool)) {
-	rawSocket, err := s.Conn.(syscall.Conn).SyscallConn()
-	if err != nil {
-		return
-	}
-	// One Read spans the life of the connection, because each call discards pending readiness.
-	_ = rawSocket.Read(func(descriptor uintptr) bool {
-		if !s.isPolled {
-			s.descriptor, s.isPolled = int(descriptor), true
-			enableDrainReports(s.descriptor)
-		}
+	enableDrainReports(s.Socket)
+	s.HandleInput(func(descriptor int) bool {
+		s.descriptor, s.isDrained = descriptor, false
 		return handleInput()
 	})
-	s.isPolled = false
 }
 
-// receive reads plaintext inside poll. It returns syscall.EAGAIN if there is none.
-func (s *socket) receive(buffer []byte) (int, error) {
-	if s.encrypted != nil {
+// receive reads plaintext inside poll. It returns syscall.EAGAIN if there is none. hasOtherWriter is set if another goroutine may be sending.
+func (s *socket) receive(buffer []byte, records *[]byte, hasOtherWriter bool) (int, error) {
+	if s.encrypted == nil {
+		return s.Read(buffer)
+	}
+	// crypto/tls answers a key update or a bad record itself. That waits for the other writer, and for a client that does not read.
+	if hasOtherWriter {
+		s.LeaveLoop()
 		return s.encrypted.Read(buffer)
 	}
-	return s.Read(buffer)
+	*records, s.capture = (*records)[:0], records
+	size, err := s.encrypted.Read(buffer)
+	if s.capture = nil; len(*records) > 0 {
+		s.LeaveLoop()
+		err = cmp.Or(s.writeBuffers(net.Buffers{*records}), err)
+	}
+	return size, err
 }
 
 // Read implements net.Conn. crypto/tls resumes after EAGAIN, as it does after a deadline.
@@ -141,8 +145,7 @@ func (s *socket) writeBuffers(buffers net.Buffers) error {
 	if err := s.SetWriteDeadline(time.Now().Add(s.writeTimeout)); err != nil {
 		return err
 	}
-	_, err := buffers.WriteTo(s.Conn)
-	return err
+	return s.WriteBuffers(buffers)
 }
 
 // sendAll sends the backlog and replies, and blocks if it must.
@@ -165,9 +168,9 @@ func (s *socket) closeGracefully() {
 	if s.encrypted != nil {
 		_ = s.encrypted.CloseWrite()
 	}
-	if s.Conn.(interface{ CloseWrite() error }).CloseWrite() == nil {
+	if s.CloseWrite() == nil {
 		_ = s.SetReadDeadline(time.Now().Add(lingerTimeout))
-		_, _ = io.Copy(io.Discard, s.Conn)
+		_, _ = io.Copy(io.Discard, s.Socket)
 	}
 	_ = s.Close()
 }

@@ -16,8 +16,8 @@ const peerCloseEvent = unix.POLLRDHUP
 // thread and hands processors to other threads.
 
 // enableDrainReports makes every receive report the remaining input. Without it isDrained is always false.
-func enableDrainReports(descriptor int) {
-	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_INQ, 1)
+func enableDrainReports(connection net.Conn) {
+	controlSocket(connection, func(descriptor int) { _ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_INQ, 1) })
 }
 
 // receiveBytes reads without blocking. isDrained reports that neither data nor a FIN remains.

@@ -12,7 +12,7 @@ import (
 const peerCloseEvent = unix.POLLHUP
 
 // enableDrainReports does nothing: only Linux reports the remaining input with each receive.
-func enableDrainReports(int) {}
+func enableDrainReports(net.Conn) {}
 
 func receiveBytes(descriptor int, buffer []byte) (size int, isDrained bool, err error) {
 	size, err = syscall.Read(descriptor, buffer)

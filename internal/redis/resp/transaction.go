@@ -118,7 +118,7 @@ func (c *connection) handleExec([][]byte) error {
 	case err != nil:
 		return err
 	case c.watchSet.hasFailed:
-		c.sendOutput()
+		c.prepareWait()
 		time.Sleep(FailedWatchDelay - time.Since(c.socket.arrivals.GetArrivalTime()))
 		c.output = command.AppendNullArray(c.output, c.protocol)
 	case len(request.Keys) == 0:

@@ -1,0 +1,302 @@
+package eventloop
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// A further loop starts if each has socketsPerLoop ready sockets, or one has been ready for maxQueueDelay. Less work
+	// would be done before another thread has woken.
+	socketsPerLoop = 6
+	maxQueueDelay  = 200 * time.Microsecond
+	// maxSpareCount bounds the goroutines that are kept for later loops, because a new one has to grow its stack.
+	maxSpareCount = 64
+	// timerResolution exceeds the difference between due times that derive from one instant, so those keep their order.
+	timerResolution = 10 * time.Microsecond
+	// timerLatency is about how late a timer wakes an idle virtual CPU. A loop polls for that long instead.
+	timerLatency = 100 * time.Microsecond
+)
+
+var processStartTime = time.Now()
+
+func getTime() time.Duration { return time.Since(processStartTime) }
+
+// Poller runs the handlers of its sockets. Its methods are safe for concurrent use.
+type Poller struct {
+	epoll *epollSet
+	// epollUsers counts the goroutines that may use the descriptors of epoll without the mutex.
+	epollUsers sync.WaitGroup
+	// loopStarts has an element for each spare goroutine that is to run a loop.
+	loopStarts chan struct{}
+
+	mutex    sync.Mutex
+	isClosed bool
+	sockets  []*Socket // By descriptor.
+	ready    readyQueue
+	// Until Close, a loop is busy or waits for events. At most one waits, and one is busy unless ready is empty.
+	busyCount  int
+	hasWaiter  bool
+	spareCount int
+	policy     waitPolicy
+	// resumedAt is when a loop last returned from the runtime's poller.
+	resumedAt time.Duration
+	// hasMoreEvents is set if the last poll filled its buffer.
+	hasMoreEvents bool
+	// scheduled is in the order of the calls of ScheduleHandler. Unless it is empty, the timer is set for timerDueAt.
+	scheduled  []scheduledHandler
+	timerDueAt time.Duration
+}
+
+type scheduledHandler struct {
+	socket *Socket
+	dueAt  time.Duration
+}
+
+// NewPoller starts a poller without sockets. The caller must call Close.
+func NewPoller() (*Poller, error) {
+	epoll, err := openEpollSet()
+	if err != nil {
+		return nil, err
+	}
+	p := &Poller{epoll: epoll, loopStarts: make(chan struct{}, maxSpareCount), policy: waitPolicy{processorCount: runtime.GOMAXPROCS(0)}}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.startLoop()
+	return p, nil
+}
+
+// Close ends the loops. It is called once, after all sockets are closed.
+func (p *Poller) Close() {
+	p.mutex.Lock()
+	p.isClosed, p.spareCount = true, 0
+	close(p.loopStarts)
+	p.mutex.Unlock()
+	p.epoll.stopParking()
+	p.epollUsers.Wait()
+	p.epoll.closeDescriptors()
+}
+
+// AwaitDispatch returns once the handlers of all sockets that were ready at the call have started. If it has to wait it adds
+// a loop, so periodic calls also bound the delay from a handler that blocks on its loop.
+func (p *Poller) AwaitDispatch() {
+	var buffer eventBuffer
+	p.mutex.Lock()
+	// epoll reports in order of readiness, and each socket has at most one event.
+	for count := 0; !p.isClosed && count <= len(p.sockets); count += len(buffer) {
+		if p.queueEvents(pollEvents(p.epoll.descriptor, buffer[:], 0)); !p.hasMoreEvents {
+			break
+		}
+	}
+	if p.isClosed || p.ready.length == 0 {
+		p.mutex.Unlock()
+		return
+	}
+	barrier := &Socket{handler: func(int) bool { return true }, reads: readiness{changes: make(chan struct{}, 1)}}
+	p.queueHandler(barrier, getTime())
+	p.startLoop()
+	p.mutex.Unlock()
+	<-barrier.reads.changes
+}
+
+// The methods below, except for runLoops, need the mutex.
+
+func (p *Poller) startLoop() {
+	if p.busyCount++; p.spareCount > 0 {
+		p.spareCount--
+		p.loopStarts <- struct{}{}
+	} else {
+		p.epollUsers.Go(p.runLoops)
+	}
+}
+
+func (p *Poller) runLoops() {
+	var buffer eventBuffer
+	for isStarted := true; isStarted; _, isStarted = <-p.loopStarts {
+		p.mutex.Lock()
+		p.runLoop(&buffer)
+		if p.isClosed || p.spareCount+len(p.loopStarts) >= maxSpareCount {
+			p.mutex.Unlock()
+			return
+		}
+		p.spareCount++
+		p.mutex.Unlock()
+	}
+}
+
+// runLoop returns when there is no work and another loop waits for events.
+func (p *Poller) runLoop(buffer *eventBuffer) {
+	for mayFindEvents := true; ; {
+		switch {
+		case p.ready.length > 0:
+			mayFindEvents = p.runHandler(p.ready.popSocket())
+		case p.isClosed || p.hasWaiter && !mayFindEvents:
+			p.busyCount--
+			return
+		case p.hasWaiter || p.hasMoreEvents:
+			p.pollWithoutWaiting(buffer, true) // The goroutines that handlers have woken are in this processor's queue.
+			mayFindEvents = false
+		case len(p.scheduled) > 0 && p.timerDueAt-getTime() <= timerLatency:
+			p.pollWithoutWaiting(buffer, false)
+		default:
+			p.waitForEvents(buffer)
+		}
+	}
+}
+
+// pollWithoutWaiting releases the mutex meanwhile.
+func (p *Poller) pollWithoutWaiting(buffer *eventBuffer, yieldsProcessor bool) {
+	p.mutex.Unlock()
+	if yieldsProcessor {
+		runtime.Gosched()
+	}
+	events := pollEvents(p.epoll.descriptor, buffer[:], 0)
+	p.mutex.Lock()
+	p.queueEvents(events)
+}
+
+// waitForEvents releases the mutex meanwhile.
+func (p *Poller) waitForEvents(buffer *eventBuffer) {
+	now := getTime()
+	p.policy.updateTimeout(now)
+	timeout, isSliceOver := p.policy.timeout, now-p.resumedAt >= timeSlice
+	p.hasWaiter, p.busyCount = true, p.busyCount-1
+	p.mutex.Unlock()
+	var events []unix.EpollEvent
+	if !isSliceOver {
+		events = pollEvents(p.epoll.descriptor, buffer[:], timeout)
+	}
+	mustPark := len(events) == 0
+	if mustPark {
+		p.epoll.parkUntilReady()
+		events = pollEvents(p.epoll.descriptor, buffer[:], 0)
+	}
+	p.mutex.Lock()
+	if p.hasWaiter, p.busyCount = false, p.busyCount+1; mustPark {
+		p.resumedAt = getTime()
+	}
+	p.queueEvents(events)
+}
+
+// queueEvents accepts late events of a descriptor that has been reused, because sockets tolerate spurious ones.
+func (p *Poller) queueEvents(events []unix.EpollEvent) {
+	now := getTime()
+	if len(p.scheduled) > 0 && now >= p.timerDueAt {
+		p.queueDueHandlers(now)
+	}
+	p.hasMoreEvents = len(events) == len(eventBuffer{})
+	for _, event := range events {
+		if int(event.Fd) >= len(p.sockets) || p.sockets[event.Fd] == nil {
+			continue
+		}
+		s := p.sockets[event.Fd]
+		if event.Events&^unix.EPOLLOUT != 0 {
+			p.queueHandler(s, now)
+		}
+		if event.Events&(unix.EPOLLOUT|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+			s.writes.signalChange()
+		}
+	}
+}
+
+func (p *Poller) queueHandler(s *Socket, now time.Duration) {
+	switch {
+	case s.handler == nil:
+		s.reads.signalChange()
+	case s.state == handlerIdle:
+		s.state, s.readyAt = handlerQueued, now
+		p.ready.pushSocket(s)
+	case s.state == handlerRunning:
+		s.state = handlerRunningWithEvent
+	}
+}
+
+func (p *Poller) scheduleHandler(added scheduledHandler, now time.Duration) {
+	if len(p.scheduled) == 0 || added.dueAt+2*timerResolution < p.timerDueAt {
+		p.timerDueAt = added.dueAt + timerResolution
+		p.epoll.setTimer(p.timerDueAt - timerLatency - now)
+	}
+	p.scheduled = append(p.scheduled, added)
+}
+
+func (p *Poller) queueDueHandlers(now time.Duration) {
+	previous := p.scheduled
+	p.scheduled = p.scheduled[:0]
+	for _, scheduled := range previous {
+		if scheduled.dueAt <= now {
+			p.queueHandler(scheduled.socket, now)
+		} else {
+			p.scheduleHandler(scheduled, now)
+		}
+	}
+	clear(previous[len(p.scheduled):])
+}
+
+// runHandler releases the mutex meanwhile. The goroutine is a loop afterwards, even if the handler has left it.
+func (p *Poller) runHandler(s *Socket) (hasStayed bool) {
+	handler := s.handler
+	if handler == nil {
+		return true
+	}
+	if p.ready.length > 0 && p.busyCount < p.policy.processorCount &&
+		(p.ready.length >= socketsPerLoop*p.busyCount || getTime()-p.ready.head.readyAt > maxQueueDelay) {
+		p.startLoop()
+	}
+	s.state, s.isOnLoop = handlerRunning, true
+	p.mutex.Unlock()
+	isFinished := handler(s.descriptor) || s.reads.checkDeadline() != nil
+	p.mutex.Lock()
+	if hasStayed = s.isOnLoop; hasStayed {
+		p.policy.stayedCount++
+	} else {
+		p.busyCount++
+	}
+	hasEvent := s.state == handlerRunningWithEvent
+	if s.state, s.isOnLoop = handlerIdle, false; isFinished {
+		s.handler = nil
+		s.reads.signalChange()
+	} else if hasEvent {
+		p.queueHandler(s, getTime())
+	}
+	return hasStayed
+}
+
+func (p *Poller) leaveLoop() {
+	p.policy.leftCount++
+	if p.busyCount--; p.ready.length > 0 || !p.hasWaiter {
+		p.startLoop()
+	}
+}
+
+func (p *Poller) addSocket(s *Socket) error {
+	if missingCount := s.descriptor + 1 - len(p.sockets); missingCount > 0 {
+		p.sockets = slices.Grow(p.sockets, missingCount)[:s.descriptor+1]
+	}
+	p.sockets[s.descriptor] = s
+	return p.epoll.addDescriptor(s.descriptor)
+}
+
+// readyQueue is a FIFO of the sockets in the state handlerQueued.
+type readyQueue struct {
+	head, tail *Socket
+	length     int
+}
+
+func (q *readyQueue) pushSocket(s *Socket) {
+	if q.length++; q.head == nil {
+		q.head = s
+	} else {
+		q.tail.next = s
+	}
+	q.tail = s
+}
+
+func (q *readyQueue) popSocket() *Socket {
+	s := q.head
+	q.head, s.next, q.length = s.next, nil, q.length-1
+	return s
+}

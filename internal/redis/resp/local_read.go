@@ -1,0 +1,115 @@
+package resp
+
+import (
+	"slices"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/script"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+// maxPooledKeyCount bounds the keys of a command that is read without allocating.
+const maxPooledKeyCount = 64
+
+// readSampleInterval is the number of a connection's local reads for each that is timed. It is prime, so that the
+// sample does not follow a pattern of the client's pipeline.
+const readSampleInterval = 127
+
+// readLocally answers a read if that needs no waiting, or makes it the delayedRead. It does not allocate for a few keys.
+// compiled is nil except for a script command.
+func (c *connection) readLocally(spec *command.Spec, compiled *script.Script, arguments [][]byte) (isServed bool) {
+	keys := spec.GetReadKeys(arguments)
+	if len(keys) > command.MaxKeyCount || c.pipeline.hasUnfinishedRequest(keys) {
+		return false
+	}
+	var startedAt time.Time
+	if c.server.options.RecordLocalRead != nil && (c.pipeline.localReadCount.Load()+uint64(c.id))%readSampleInterval == 0 && !c.hasDelayedRead() {
+		startedAt = time.Now()
+	}
+	records := slices.Grow(c.records[:0], len(keys))[:len(keys)]
+	c.values = c.values[:0]
+	var now clock.Interval
+	// Each run of keys in one slot is read atomically, and so is a command on one slot.
+	for start, slot := 0, c.prefetcher.getSlot(0, keys[0]); start < len(keys); {
+		end, nextSlot := start+1, slot
+		for ; end < len(keys); end++ {
+			if nextSlot = c.prefetcher.getSlot(end, keys[end]); nextSlot != slot {
+				break
+			}
+		}
+		if compiled != nil && end < len(keys) {
+			return false
+		}
+		if now, isServed = c.readCached(slot, keys[start:end], records[start:end]); !isServed {
+			if c.delayRead(delayedRead{spec: spec, compiled: compiled, arguments: arguments}, slot, keys[start:end]) {
+				return true
+			}
+			if now, isServed = c.readStored(slot, keys[start:end], records[start:end]); !isServed {
+				return false
+			}
+		}
+		start, slot = end, nextSlot
+	}
+	if spec.MayRepeatLargeValue(arguments, records) {
+		return false
+	}
+	if compiled == nil {
+		c.output = spec.AppendReadReply(c.output, c.protocol, arguments, records, now)
+	} else if c.output, isServed = spec.AppendShortScriptReply(c.output, c.protocol, compiled, arguments, records, now); !isServed {
+		return false
+	}
+	c.pipeline.localReadCount.Add(1)
+	if !startedAt.IsZero() {
+		c.recordLocalRead(spec, keys, time.Since(startedAt))
+	}
+	return true
+}
+
+func (c *connection) recordLocalRead(spec *command.Spec, keys [][]byte, duration time.Duration) {
+	if c.server.options.RecordLocalRead(duration, readSampleInterval); duration >= c.server.options.SlowReadThreshold {
+		c.pipeline.recordSlowCommand(duration, func() (string, string, [][]byte) { return spec.Name, "the disk or the CPU", keys })
+	}
+}
+
+// evaluateLocally returns the reply to request if that is a read which needs no waiting, and otherwise nil.
+func (c *connection) evaluateLocally(request *command.Request) []byte {
+	if !request.IsReadOnly || c.pipeline.hasUnfinishedRequest(request.Keys) {
+		return nil
+	}
+	records := slices.Grow(c.records[:0], len(request.Keys))[:len(request.Keys)]
+	c.values = c.values[:0]
+	now, isServed := c.readCached(request.Slot, request.Keys, records)
+	if !isServed {
+		now, isServed = c.readStored(request.Slot, request.Keys, records)
+	}
+	if !isServed || request.WatchesExpiredKey(records) || request.MayRepeatLargeValue(records) {
+		return nil
+	}
+	request.Scripts = &c.server.scripts.Cache
+	reply := request.EvaluateShortRead(records, now)
+	if reply != nil {
+		c.pipeline.localReadCount.Add(1)
+	}
+	return reply
+}
+
+// readCached is Backend.ReadCached on the event loop. Elsewhere readStored can do the whole read.
+func (c *connection) readCached(slot topology.Slot, keys [][]byte, records []storage.Record) (now clock.Interval, isServed bool) {
+	if !c.socket.IsOnLoop() || c.pipeline.getUnreachedClockBound() != 0 {
+		return clock.Unbounded, false
+	}
+	size := len(c.values)
+	if now, isServed = c.server.backend.ReadCached(slot, keys, records, &c.values); !isServed {
+		c.values = c.values[:size]
+	}
+	return now, isServed
+}
+
+// readStored may wait for the disk.
+func (c *connection) readStored(slot topology.Slot, keys [][]byte, records []storage.Record) (now clock.Interval, isServed bool) {
+	c.socket.LeaveLoop()
+	return c.pipeline.readLocal(slot, keys, records, &c.values)
+}
