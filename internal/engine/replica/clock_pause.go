@@ -69,7 +69,9 @@ func (op *operation) mayPrecedeResume() bool {
 func (e *Engine) expireQueuedProposals() {
 	expireProposal := func(p *proposal) {
 		p.acceptDeadline = min(p.acceptDeadline, e.clock.now)
-		p.isRefused = p.isRefused || e.isUnchecked(p) // An overdue write may have been accepted after it.
+		if e.isUnchecked(p) { // An overdue write may have been accepted after it.
+			p.isRefused, p.hasFailedPauseCheck = true, true
+		}
 	}
 	for _, r := range e.replicaList {
 		if r.voter == nil {

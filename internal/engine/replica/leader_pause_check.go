@@ -8,10 +8,13 @@ import (
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/engine/policy"
+	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
 // Rule R5: after an undetected pause of its machine, a leader accepts writes whose deadlines have passed. They are harmless unless
 // they follow a write that began after the pause. So it appends a proposal only once it knows that no such pause preceded it.
+
+var replyLeaderPaused = command.EncodeTryAgain("the machine of the range's leader may have been paused")
 
 // pauseCheckState is what the peers' clocks have shown about this node's.
 type pauseCheckState struct {
@@ -139,19 +142,20 @@ func (e *Engine) isHolderResponsive(p *peer) bool {
 func (e *Engine) restartPauseCheckIfNeeded() {
 	check := &e.clock.pause.check
 	check.hasResponsivePeer = false
-	var peerWallOffset int64
+	peerWallOffset, hasNewSamples := int64(0), false
 	for _, p := range e.peerList {
 		isResponsive, isHolderResponsive := p != e.self && p.isResponsive(), e.isHolderResponsive(p)
 		check.hasResponsivePeer = check.hasResponsivePeer || isResponsive || isHolderResponsive
 		if isResponsive && e.canRevealPause(p.reference.continuousSince) || isHolderResponsive && e.canRevealPause(p.voterStream.clock.continuousSince) {
 			return
 		}
-		if isResponsive {
-			peerWallOffset = max(peerWallOffset, p.reference.minLocalWallOffset)
+		if isResponsive && p.hasCurrentReference() && p.holderStream.pauseDetector.HasReference(&e.clock.reading) {
+			peerWallOffset, hasNewSamples = max(peerWallOffset, p.reference.minLocalWallOffset), true
 		}
+		hasNewSamples = hasNewSamples || isHolderResponsive && p.voterStream.clock.detector.HasReference(&e.clock.reading)
 	}
 	switch uncheckedTime := e.clock.now.Sub(check.checkedUntil); {
-	case !check.hasResponsivePeer:
+	case !hasNewSamples:
 	case check.checkedUntil <= e.clock.reading.ResumedAt: // No earlier write has a valid deadline.
 		e.advancePauseCheck(e.clock.now)
 	case peerWallOffset == 0: // A holder reports its wall time only in a reply.

@@ -29,7 +29,7 @@ type proposal struct {
 	acceptDeadline clock.Instant
 	timeoutStart   timeoutStart
 	// needsPauseCheck is set if the sender's clock does not rule out an earlier pause of this machine.
-	needsPauseCheck bool
+	needsPauseCheck, hasFailedPauseCheck bool
 
 	receivedAt clock.Instant
 	copiedTo   *peer                        // The last candidate that got a copy.

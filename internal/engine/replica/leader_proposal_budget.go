@@ -58,6 +58,10 @@ func (v *voter) buildEntry(p *proposal, batch []*rangelog.Entry, lead time.Durat
 	if !p.isRefused && e.clock.now.Sub(max(p.receivedAt, v.leader.electedAt)) <= e.leadership.admission.GetMaxExpansionDelay(p.entryExpansionBytes) {
 		return nil, work, nil
 	}
-	refusal, err := rangelog.DecodeEntry(v.getNextPosition(batch), rangelog.EncodeCommand(p.RequestID, rangelog.Schedule{}, replyLeaderOverloaded, nil))
+	reply := replyLeaderOverloaded
+	if p.hasFailedPauseCheck {
+		reply = replyLeaderPaused
+	}
+	refusal, err := rangelog.DecodeEntry(v.getNextPosition(batch), rangelog.EncodeCommand(p.RequestID, rangelog.Schedule{}, reply, nil))
 	return refusal, work, err
 }

@@ -199,9 +199,9 @@ var clockScenarios = []scenario{
 			}
 		}
 	}},
-	{"voter-overestimates-suspend", 1, 1, useLongGrants, func(s *simulation) {
+	{"voter-overestimates-suspend", 1, 2, useLongGrants, func(s *simulation) {
 		s.isolateNode(2)
-		s.startWrite(1, 0)
+		s.startWrite(3, 0) // Node 3 lets the writes pass the pause check.
 		s.runFor(10 * time.Millisecond)
 		s.suspendProcess(s.getNode(1).process, 10*time.Millisecond, 2*time.Second)
 		s.runFor(200 * time.Millisecond)

@@ -79,6 +79,15 @@ var pausedWriteScenarios = []scenario{
 		}
 		s.requireSuccess(writes...)
 	}},
+	{"pause-check-ignores-samples-before-resume", 1, 1, useLongGrants, func(s *simulation) {
+		s.isolateNode(2)
+		s.suspendProcess(s.getNode(1).process, 10*time.Millisecond, time.Second)
+		s.runFor(100 * time.Millisecond)
+		write := s.startWrite(1, 0)
+		s.runFor(200 * time.Millisecond)
+		s.healLinks()
+		s.requireSuccess(write)
+	}},
 	{"paused-write-is-not-forwarded", 3, 1, useNeighborsAndScheduledWrites, pausedForward{silenceDuration: 100 * time.Millisecond}.runScript},
 	{"paused-write-reaches-only-holder", 3, 1, useNeighborsAndScheduledWrites, pausedForward{silenceDuration: time.Second, requestDelay: 5 * time.Second}.runScript},
 	{"paused-write-meets-late-clock", 3, 1, useNeighborsAndScheduledWrites, pausedForward{silenceDuration: 100 * time.Millisecond, holderOffset: -6 * time.Second}.runScript},
