@@ -48,10 +48,10 @@ type debitClients struct {
 	// startedCount debits have started, and maxTotal is the highest total of any reply.
 	startedCount, maxTotal int
 	isTotalAssigned        map[int]bool
-	isStopped              bool
 }
 
 func (s *simulation) startDebitClients(count int) *debitClients {
+	s.areClientsStopped = false
 	c := &debitClients{simulation: s, runningCount: count, isTotalAssigned: map[int]bool{}}
 	for range count {
 		c.startNextCall()
@@ -63,8 +63,8 @@ func (c *debitClients) startNextCall() {
 	c.lastID++
 	debit := []string{"ONCE", fmt.Sprint("{lua}", c.lastID), "86400", "EVAL", debitSource, "1", totalsKey}
 	scheduleNextCall := func() { c.schedule(c.drawDuration(0, 8*c.commandInterval), c.startNextCall) }
-	switch choice := c.random.IntN(5); {
-	case c.isStopped || c.areClientsStopped:
+	switch choice := (c.lastID + 2) % 5; {
+	case c.areClientsStopped:
 		c.runningCount--
 	case choice == 0:
 		c.repeatCall(append(debit, "fail"), func(reply string) {
@@ -131,8 +131,10 @@ func (c *debitClients) stopAndCheck() {
 	waitForCalls := func() {
 		c.waitUntil("no-progress", c.getConvergenceTimeout(), func() string { return chooseValue(c.runningCount > 0, "a script gets no reply", "") })
 	}
-	c.isStopped = true
-	waitForCalls()
+	c.areClientsStopped = true
+	if waitForCalls(); c.startedCount == 0 {
+		c.failf("precondition", "no debit has run")
+	}
 	c.runningCount++
 	c.readTotal(c.startedCount, func() { c.runningCount-- })
 	waitForCalls()
