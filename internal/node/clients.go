@@ -29,7 +29,7 @@ func (s *server) createClientServer() (func() error, error) {
 		NodeID: s.self.ID, Version: s.options.Version, KeyScanner: keyscan.NewLimitedScanner(scanner, s.getMaxUntrustedConnections()/2), RecordLocalRead: s.latencies.reads.Record,
 		MaxTotalMemory: int(s.capacity.limits.GetScalableMemoryBytes() / 8), MaxConnections: int(s.capacity.limits.GetBaseMemoryBytes() / memoryPerConnection),
 		GetClusterClientAddress: s.options.Config.GetClusterClientAddress, GetUsage: s.getUsage, CheckServing: s.checkServing, IsRestarted: s.hadClusterID,
-		CursorTags: s.loadCursorTags(), SaveCursorTags: s.saveCursorTags, RecordDelayedRead: s.recordDelayedRead,
+		CursorTags: s.loadCursorTags(), SaveCursorTags: s.saveCursorTags, RecordDelayedRead: s.recordDelayedRead, AreSettingsConfirmed: s.areSettingsConfirmed,
 	}
 	options.MaxConnections = min(options.MaxConnections, int(s.capacity.limits.GetClientFileCount()))
 	if s.credentials != nil {

@@ -61,3 +61,7 @@ func (s *server) checkUsersConfirmed(deadline time.Time) error {
 	}
 	return nil
 }
+
+func (s *server) areSettingsConfirmed() bool {
+	return s.settings.getConfirmation() == settingssync.Confirmed
+}

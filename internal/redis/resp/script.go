@@ -31,9 +31,14 @@ func (c *connection) authorizeAndResolveScript(spec *command.Spec, arguments [][
 	}
 }
 
-// lacksScriptSupport is false until the node is ready, because it may not know the cluster's version.
+// lacksScriptSupport is false until the voters have confirmed the settings, because a node with an empty disk assumes the
+// earliest version. A local script is safe in any version.
 func (c *connection) lacksScriptSupport() bool {
-	return !c.server.backend.GetCluster().SupportsScripts() && c.server.backend.IsReady()
+	backend, areConfirmed := c.server.backend, c.server.options.AreSettingsConfirmed
+	if backend.GetCluster().SupportsScripts() || areConfirmed != nil && !areConfirmed() {
+		return false
+	}
+	return !backend.GetCluster().SupportsScripts() // The version may have arrived just before its confirmation.
 }
 
 func (c *connection) isKeyWritable(key []byte) bool {

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -66,8 +67,11 @@ func TestScriptHasTheRightsOfItsUser(t *testing.T) {
 }
 
 func TestLocalScriptsNeedClusterVersion9(t *testing.T) {
-	site := startSite(t, Options{})
+	var isConfirmed atomic.Bool
+	site := startSite(t, Options{AreSettingsConfirmed: isConfirmed.Load})
 	site.cluster.ClusterVersion = topology.ClusterVersion9 - 1
+	site.dialServer(t, 0).runScript("EVAL_RO return(1) 1 a => :1") // A node with an empty disk does not know the version yet.
+	isConfirmed.Store(true)
 	site.dialServer(t, 0).runScript(`
 		EVAL return(1) 0 => -ERR the command needs cluster version 9...
 		EVAL_RO return(1) 1 a => -ERR the command needs cluster version 9...

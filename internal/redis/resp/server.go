@@ -106,6 +106,8 @@ type Options struct {
 	WatchRenewalInterval time.Duration
 	// WriteTimeout disconnects a client that stops reading its replies. It defaults to 60 s.
 	WriteTimeout time.Duration
+	// AreSettingsConfirmed, unless it is nil, reports whether the Backend's cluster version is current. It does not block.
+	AreSettingsConfirmed func() bool
 	// CheckUsersConfirmed, unless it is nil, precedes the permission check of each command on keys. It may block until deadline.
 	CheckUsersConfirmed func(deadline time.Time) error
 	// SLOWLOG has the commands that took at least these times, which default to 5 ms and 1 s.
