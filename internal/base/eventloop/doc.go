@@ -9,5 +9,6 @@
 package eventloop
 
 // Handler processes all available input of a non-blocking descriptor, which is valid only during the call. It may be
-// called without input. The calls for one socket never overlap.
-type Handler func(descriptor int) (isFinished bool)
+// called without input. hasEvent is false only after Socket.YieldLoop, if nothing has been reported since the previous call.
+// The calls for one socket never overlap.
+type Handler func(descriptor int, hasEvent bool) (isFinished bool)

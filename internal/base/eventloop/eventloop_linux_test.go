@@ -47,10 +47,14 @@ func startEcho(s *Socket, onInput func()) <-chan struct{} {
 	ended, buffer := make(chan struct{}), make([]byte, 64)
 	go func() {
 		defer close(ended)
-		s.HandleInput(func(descriptor int) bool {
+		s.HandleInput(func(descriptor int, hasEvent bool) bool {
+			if !hasEvent {
+				return false
+			}
 			for {
 				size, err := unix.Read(descriptor, buffer)
 				if size <= 0 {
+					s.YieldLoop()
 					return !os.IsTimeout(err)
 				}
 				onInput()
@@ -174,7 +178,7 @@ func TestScheduledHandlersRunWithoutInputAndNotEarly(t *testing.T) {
 		s, _ := connectSocket(t, p)
 		var scheduledAt time.Time
 		handlers.Go(func() {
-			s.HandleInput(func(int) bool {
+			s.HandleInput(func(int, bool) bool {
 				if !scheduledAt.IsZero() {
 					assert.GreaterOrEqual(t, time.Since(scheduledAt), delay)
 					return true

@@ -31,7 +31,7 @@ type Socket struct{ *net.TCPConn }
 func (s *Socket) HandleInput(handler Handler) {
 	if raw, err := s.SyscallConn(); err == nil {
 		// One Read spans all calls, because each Read discards pending readiness.
-		_ = raw.Read(func(descriptor uintptr) bool { return handler(int(descriptor)) })
+		_ = raw.Read(func(descriptor uintptr) bool { return handler(int(descriptor), true) })
 	}
 }
 
@@ -40,6 +40,9 @@ func (*Socket) IsOnLoop() bool { return false }
 
 // LeaveLoop does nothing.
 func (*Socket) LeaveLoop() {}
+
+// YieldLoop returns false.
+func (*Socket) YieldLoop() bool { return false }
 
 // ScheduleHandler needs IsOnLoop, so it is never called.
 func (*Socket) ScheduleHandler(time.Duration) { panic("ScheduleHandler was called outside a loop") }

@@ -14,6 +14,8 @@ const (
 	// would be done before another thread has woken.
 	socketsPerLoop = 6
 	maxQueueDelay  = 200 * time.Microsecond
+	// maxYieldQueueLength bounds the wait of a handler that has yielded, and the number of those, which hold their buffers.
+	maxYieldQueueLength = 64
 	// maxSpareCount bounds the goroutines that are kept for later loops, because a new one has to grow its stack.
 	maxSpareCount = 64
 	// timerResolution exceeds the difference between due times that derive from one instant, so those keep their order.
@@ -96,7 +98,7 @@ func (p *Poller) AwaitDispatch() {
 		p.mutex.Unlock()
 		return
 	}
-	barrier := &Socket{handler: func(int) bool { return true }, reads: readiness{changes: make(chan struct{}, 1)}}
+	barrier := &Socket{handler: func(int, bool) bool { return true }, reads: readiness{changes: make(chan struct{}, 1)}}
 	p.queueHandler(barrier, getTime())
 	p.startLoop()
 	p.mutex.Unlock()
@@ -204,14 +206,10 @@ func (p *Poller) queueEvents(events []unix.EpollEvent) {
 }
 
 func (p *Poller) queueHandler(s *Socket, now time.Duration) {
-	switch {
-	case s.handler == nil:
+	if s.hasEvent = true; s.handler == nil {
 		s.reads.signalChange()
-	case s.state == handlerIdle:
-		s.state, s.readyAt = handlerQueued, now
-		p.ready.pushSocket(s)
-	case s.state == handlerRunning:
-		s.state = handlerRunningWithEvent
+	} else if s.state == handlerIdle {
+		p.ready.pushSocket(s, now)
 	}
 }
 
@@ -246,21 +244,22 @@ func (p *Poller) runHandler(s *Socket) (hasStayed bool) {
 		(p.ready.length >= socketsPerLoop*p.busyCount || getTime()-p.ready.head.readyAt > maxQueueDelay) {
 		p.startLoop()
 	}
-	s.state, s.isOnLoop = handlerRunning, true
+	hasEvent := s.hasEvent
+	s.state, s.isOnLoop, s.hasEvent = handlerRunning, true, false
+	s.mayYield, s.hasYielded = p.ready.length >= socketsPerLoop && p.ready.length <= maxYieldQueueLength && !s.hasYielded, false
 	p.mutex.Unlock()
-	isFinished := handler(s.descriptor) || s.reads.checkDeadline() != nil
+	isFinished := handler(s.descriptor, hasEvent) || s.reads.checkDeadline() != nil
 	p.mutex.Lock()
 	if hasStayed = s.isOnLoop; hasStayed {
 		p.policy.stayedCount++
 	} else {
 		p.busyCount++
 	}
-	hasEvent := s.state == handlerRunningWithEvent
 	if s.state, s.isOnLoop = handlerIdle, false; isFinished {
 		s.handler = nil
 		s.reads.signalChange()
-	} else if hasEvent {
-		p.queueHandler(s, getTime())
+	} else if s.hasEvent || s.hasYielded {
+		p.ready.pushSocket(s, getTime())
 	}
 	return hasStayed
 }
@@ -286,7 +285,8 @@ type readyQueue struct {
 	length     int
 }
 
-func (q *readyQueue) pushSocket(s *Socket) {
+func (q *readyQueue) pushSocket(s *Socket, now time.Duration) {
+	s.state, s.readyAt = handlerQueued, now
 	if q.length++; q.head == nil {
 		q.head = s
 	} else {

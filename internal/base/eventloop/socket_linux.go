@@ -20,8 +20,6 @@ const (
 	handlerIdle handlerState = iota
 	handlerQueued
 	handlerRunning
-	// handlerRunningWithEvent means that the handler may have missed input, and must run again.
-	handlerRunningWithEvent
 )
 
 // Socket is a TCP connection outside the runtime's poller. It implements net.Conn for one reader and one writer at a time.
@@ -34,10 +32,13 @@ type Socket struct {
 	next    *Socket
 	readyAt time.Duration
 	state   handlerState
+	// hasEvent is set if the last call of the handler may have missed input.
+	hasEvent bool
 
-	// isOnLoop belongs to the handler.
-	isOnLoop      bool
-	reads, writes readiness
+	// These three belong to the handler.
+	isOnLoop             bool
+	mayYield, hasYielded bool
+	reads, writes        readiness
 	// file keeps the descriptor open while a call uses it.
 	file                        *os.File
 	raw                         syscall.RawConn
@@ -123,6 +124,12 @@ func (s *Socket) LeaveLoop() {
 		defer s.poller.mutex.Unlock()
 		s.poller.leaveLoop()
 	}
+}
+
+// YieldLoop reports whether a batch of sockets is ready. If so, the handler should return, and is called again after theirs.
+func (s *Socket) YieldLoop() bool {
+	s.hasYielded = s.isOnLoop && s.mayYield
+	return s.hasYielded
 }
 
 // ScheduleHandler adds a call of the handler after delay, with a precision of microseconds. IsOnLoop must hold.

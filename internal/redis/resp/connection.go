@@ -108,6 +108,9 @@ func (c *connection) serve() {
 	c.submitDelayedRead()
 	c.resetSession()
 	if c.workspace != nil {
+		if len(c.output) > 0 {
+			c.pipeline.enqueueReply(c.output, len(c.output))
+		}
 		c.server.memory.addUsage(-c.getInputCharge())
 		c.workspace = nil
 	}
@@ -121,6 +124,7 @@ func (c *connection) shouldStop() bool { return c.isClosing || c.pipeline.isInpu
 // handleInput executes all available input. It returns false to wait for more.
 func (c *connection) handleInput() (isFinished bool) {
 	c.acquireWorkspace()
+	c.sendOutput()
 	c.resumeDelayedRead()
 	var firstInputEndedAt time.Time
 	for !c.shouldStop() && !c.hasDelayedRead() {
@@ -134,6 +138,9 @@ func (c *connection) handleInput() (isFinished bool) {
 			if c.waitStartedAt = time.Now(); firstInputEndedAt.IsZero() {
 				firstInputEndedAt = c.waitStartedAt
 			}
+		}
+		if len(c.output) > 0 {
+			return false // It has yielded the loop. The next receive repeats any error.
 		}
 		if err == syscall.EAGAIN { //nolint:errorlint // It is never wrapped, and this is the hot path.
 			if c.hasDelayedRead() || c.socket.startWait() {
@@ -190,7 +197,7 @@ func (c *connection) releaseWorkspace() {
 	c.workspace = nil
 }
 
-// consumeInput executes the commands that size more bytes of input complete, and sends their replies.
+// consumeInput executes the commands that size more bytes of input complete, and sends their replies unless it yields the loop.
 func (c *connection) consumeInput(size int) {
 	c.input = c.input[:len(c.input)+size]
 	c.wasInputFull = len(c.input) == cap(c.input)
@@ -233,7 +240,10 @@ func (c *connection) consumeInput(size int) {
 	if err != nil {
 		c.output, c.isClosing = command.AppendError(c.output, err), true
 	}
-	c.sendOutput()
+	// A batch of connections executes first and then sends, which keeps the processor's caches warm and wakes local clients less often.
+	if c.isClosing || c.hasDelayedRead() || !c.socket.YieldLoop() {
+		c.sendOutput()
+	}
 }
 
 func (c *connection) getInputCharge() int { return cap(c.input) - inputBufferSize }

@@ -2,11 +2,14 @@ package resp
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 func TestDiskReadLeavesTheLoopAndKeepsTheReplyOrder(t *testing.T) {
@@ -63,6 +66,29 @@ func TestReadThatStaysBlockedIsSubmittedBeforeLaterCommands(t *testing.T) {
 		client.expectEOF()
 		require.EqualValues(t, maxDelayCount, delayCount.Load())
 	}
+}
+
+// Many busy connections yield the loop between a command and its reply.
+func TestShutdownAnswersEveryExecutedRead(t *testing.T) {
+	t.Parallel()
+	site := startSite(t, Options{})
+	var replyCount atomic.Uint64
+	var clients sync.WaitGroup
+	for range 48 {
+		client := site.dialServer(t, 0)
+		clients.Go(func() {
+			defer client.socket.Close()
+			for reply := new(protocol.Reply); ; replyCount.Add(1) {
+				if _, err := client.socket.Write(protocol.EncodePipeline("GET card")); err != nil || client.reader.ReadReply(reply) != nil {
+					return
+				}
+			}
+		})
+	}
+	waitUntil(t, func() bool { return replyCount.Load() > 2000 })
+	require.NoError(t, site.servers[0].Shutdown(context.Background()))
+	clients.Wait()
+	require.Equal(t, site.servers[0].GetLocalReadCount(), replyCount.Load())
 }
 
 func TestShutdownAnswersADelayedRead(t *testing.T) {

@@ -54,8 +54,8 @@ func (s *socket) setTransport(transport *eventloop.Socket, server *Server) {
 // poll calls handleInput whenever input may be available, until it returns true or the read deadline passes.
 func (s *socket) poll(handleInput func() (isFinished bool)) {
 	enableDrainReports(s.Socket)
-	s.HandleInput(func(descriptor int) bool {
-		s.descriptor, s.isDrained = descriptor, false
+	s.HandleInput(func(descriptor int, hasEvent bool) bool {
+		s.descriptor, s.isDrained = descriptor, s.isDrained && !hasEvent
 		return handleInput()
 	})
 }
