@@ -32,3 +32,12 @@ with two down 3 of 5, 3 of 4 and 4 of 5. No step tolerates fewer failures than t
   The cost is that a disaster which takes as many candidate sites as there are voters needs `--assume-powered-off`. Hence the default is one standby fewer than the voters.
 - **Removed users.** Three replaced voters that are cut off together are a majority by their own configuration. `leasekv user` now reports `NOT in force` if it misses that many candidates after a move.
 - **Changed addresses** were read only from a file of the node's own version, and a cluster that is down cannot update the file. A configuration now records the operator's last version.
+
+## Results
+
+[benchmarks.md](../docs/benchmarks.md#standby-sites) has the simulated times. With a delay of 15 s instead, one of three seeds had a read of 223 ms while the sites returned; its cause was not traced.
+
+On real processes (world8 on three shared CPUs, 256 ranges, a delay of 4 s, one run each), no request at an untouched site failed in the fault suite's `standby` and `standby-cut`.
+The slowest writes took 1,459 and 1,143 ms, and the slowest checks 113 and 116 ms. Both missed the suite's `read` and `idle` targets, with a check p99 of 17 and 12 ms.
+
+With either new rule of `recover` removed, the simulator resumes a range beside the serving standbys: see the mutations `r8-standbys-may-be-absent` and `r12-standbys-not-fenced`.

@@ -174,6 +174,8 @@ func TestUpgradeFinishNeedsEveryMemberAndEndsDowngrades(t *testing.T) {
 	require.Contains(t, d.runTool("status"), "The upgrade is unfinished")
 	require.Equal(t, "8\n", d.runTool("config", "get", "cluster_version"))
 	d.runTool("config", "set", "visibility.mode=recent")
+	d.requireRefusal("standbys need cluster version 9", "site", "set-standbys", "d")
+	d.requireRefusal("needs cluster version 9", "config", "set", "standby_delay=1m")
 	d.stopNode("d-0", syscall.SIGKILL)
 	d.requireRefusal("node d-0 does not answer", "upgrade", "finish")
 	requireDiskFormat(4)

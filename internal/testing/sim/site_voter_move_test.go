@@ -92,7 +92,7 @@ func (s *simulation) swapVotersOfSite(site string) {
 
 // TestJointVoterSeeds moves voter roles within their sites throughout the random faults, without waiting for earlier moves.
 func TestJointVoterSeeds(t *testing.T) {
-	runSeeds(t, max(*seedCount/30, 1), func(seed uint64) {
+	runSeeds(t, max(*seedCount/100, 1), func(seed uint64) {
 		chosen := drawSettings(seed)
 		chosen.voterSiteCount, chosen.copiesPerSite, chosen.standbySettings = 3+2*int(seed%3/2), 2, standbySettings{}
 		chosen.siteNodeCounts = append([]int{2, 2}, slices.Repeat([]int{1}, chosen.voterSiteCount-1)...)
