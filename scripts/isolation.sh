@@ -73,7 +73,7 @@ run_disturbance() {
   esac
 }
 
-bench_arguments=(--data-dir "$directory/cluster" --keys 9000 --reads "$READ_RATE")
+bench_arguments=(--direct --control 0 --data-dir "$directory/cluster" --keys 9000 --reads "$READ_RATE")
 case $scenario in
   healthy | crash | pause | stutter)
     jq -n '{sites: [("a", "b", "c", "edge", "control") | {name: ., region: ., voter: (length == 1)}],

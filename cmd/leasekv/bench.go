@@ -18,25 +18,46 @@ import (
 )
 
 type benchCommand struct {
-	Measure benchRunCommand   `cmd:"" name:"run" default:"withargs" help:"Run the workload (the default). 'leasekv bench run --help' lists its flags."`
-	Merge   benchMergeCommand `cmd:"" help:"Merge and check the results of one process per node."`
+	Measure benchRunCommand    `cmd:"" name:"run" default:"withargs" help:"Run the workload (the default). 'leasekv bench run --help' lists its flags."`
+	Merge   benchMergeCommand  `cmd:"" help:"Merge and check the results of several processes."`
+	Verify  benchVerifyCommand `cmd:"" help:"Read every key back, and check its value."`
+}
+
+// benchTargetFlags select a cluster, and the share of its load or keys that one process takes.
+type benchTargetFlags struct {
+	DataDirectory string `name:"data-dir" group:"Cluster" xor:"cluster" required:"" placeholder:"DIR" help:"Directory of a dev cluster."`
+	ConfigPath    string `name:"config" group:"Cluster" xor:"cluster" required:"" placeholder:"FILE" help:"cluster.toml of any cluster."`
+
+	NodeName string    `name:"node" group:"Separate machines" xor:"share" placeholder:"NAME" help:"Take only this node's share."`
+	SiteName string    `name:"site" group:"Separate machines" xor:"share" placeholder:"NAME" help:"Take only this site's share, on any machine of the site."`
+	Part     *partFlag `group:"Separate machines" placeholder:"I/N" help:"With --site: take part I, from 1, of N equal parts (default: 1/1)."`
+}
+
+type partFlag struct{ number, count int }
+
+// UnmarshalText parses I/N.
+func (f *partFlag) UnmarshalText(text []byte) error {
+	if _, err := fmt.Sscanf(string(text), "%d/%d\n", &f.number, &f.count); err != nil {
+		return fmt.Errorf("part is %q, expected I/N, such as 1/4", text)
+	}
+	return nil
 }
 
 type benchRunCommand struct {
-	DataDirectory string `name:"data-dir" group:"Cluster" xor:"cluster" required:"" placeholder:"DIR" help:"Directory of a dev cluster."`
-	ConfigPath    string `name:"config" group:"Cluster" xor:"cluster" required:"" placeholder:"FILE" help:"cluster.toml of any cluster."`
-	Topology      string `group:"Cluster" placeholder:"world8|world40|FILE" help:"With --config: round-trip times, so that the freeze probe reads at the farthest site instead of at each in turn."`
+	benchTargetFlags
+	Topology string `group:"Cluster" placeholder:"world8|world40|FILE" help:"With --config: round-trip times, so that the freeze probe reads at the farthest site instead of at each in turn."`
 
 	Proxies map[string]string `name:"proxy" group:"Cluster" placeholder:"SITE=ADDRESS" help:"Send the requests of SITE through the leasekv proxy at ADDRESS. Repeatable."`
 
-	profileFlags `group:"Workload"`
-	SkipsLoad    bool `name:"no-load" group:"Workload" xor:"load" help:"Reuse the keys that an earlier run loaded. Replies are still checked."`
-	IsLoadOnly   bool `name:"load-only" group:"Workload" xor:"load" help:"Load the keys and exit."`
+	profileFlags   `group:"Workload"`
+	SkipsLoad      bool   `name:"no-load" group:"Workload" xor:"load,checkpoint" help:"Reuse the keys that an earlier run loaded. Replies are still checked."`
+	IsLoadOnly     bool   `name:"load-only" group:"Workload" xor:"load,log" help:"Load the keys and exit. --writes then limits the keys per second."`
+	CheckpointPath string `name:"checkpoint" group:"Workload" xor:"checkpoint" placeholder:"FILE" help:"Save the progress of the preload here, and resume from it."`
+	WriteLogPath   string `name:"write-log" group:"Workload" xor:"log" placeholder:"FILE" help:"Save every write and its outcome here, for 'bench verify'."`
 
-	NodeName        string    `name:"node" group:"Separate machines" placeholder:"NAME" help:"Generate only this node's share of the load. Needs --start-at and --output."`
 	StartAt         time.Time `group:"Separate machines" placeholder:"RFC3339" help:"Start of the warm-up, equal in all processes and after their preloads, such as 2030-01-02T15:04:05Z."`
 	OutputPath      string    `name:"output" group:"Separate machines" placeholder:"FILE" help:"Write the result for 'bench merge' here."`
-	ProbePortOffset int       `group:"Separate machines" default:"3000" help:"A process listens for heartbeats (UDP) and the freeze probe (TCP) on its node's client port plus this."`
+	ProbePortOffset int       `group:"Separate machines" default:"3000" help:"With --node, a process listens for heartbeats (UDP) and the freeze probe (TCP) on its node's client port plus this."`
 
 	MinSuccessRatio float64 `name:"min-success" default:"0.5" help:"Fail if a smaller share of the checks, or of the writes, succeeds."`
 	reportFlags
@@ -57,7 +78,9 @@ type profileFlags struct {
 	ValueSizes    workload.ValueSizes   `name:"values" default:"standard" enum:"standard,small,mixed,cards,encrypted-cards" help:"Random bytes: standard (2 KiB), small (64 bytes) or mixed (64 bytes to 16 KiB). JSON records of about 2 KiB: cards, or encrypted-cards with 40% ciphertext."`
 	HotWriteRate  *float64              `name:"hot-writes" placeholder:"N" help:"Writes per second to one much-read key, from all sites (default: 300, at most half of all writes; 0 with uniform)."`
 	HotCommand    string                `default:"set" enum:"set,incrby" help:"Command of the hot writes: set or incrby."`
-	IsMultiplexed bool                  `name:"multiplex" help:"Send all reads of a node on one connection."`
+	IsMultiplexed bool                  `name:"multiplex" help:"Send all reads of a node on one connection. Implies --direct."`
+	IsDirect      bool                  `name:"direct" help:"Send each request to one node, once, without the hedging, retries and fallback of the Go client."`
+	ControlShare  float64               `name:"control" default:"0.1" placeholder:"SHARE" help:"ECHOs on the path of the checks, as a share of the checks (default: ${default})."`
 	BucketWidth   time.Duration         `name:"bucket" default:"1s" help:"Resolution of the timeline (default: ${default})."`
 
 	OverloadFactor   float64       `name:"overload" xor:"overload" placeholder:"FACTOR" help:"During the overload, offer this multiple of the write rate. The excess is reported apart."`
@@ -74,6 +97,7 @@ func (f *profileFlags) buildProfile() (workload.Profile, error) {
 	profile.Duration, profile.WarmUp, profile.BucketWidth, profile.Seed = f.Duration, f.WarmUp, f.BucketWidth, f.Seed
 	profile.Distribution, profile.Locality, profile.BusySite, profile.ValueSizes = f.Distribution, f.Locality, f.BusySite, f.ValueSizes
 	profile.IsHotCounter, profile.IsMultiplexed = f.HotCommand == "incrby", f.IsMultiplexed
+	profile.IsRouted, profile.ControlShare = !f.IsDirect && !f.IsMultiplexed, f.ControlShare
 	profile.KeyCount = getOverride(f.KeyCount, profile.KeyCount)
 	profile.ReadRate = getOverride(f.ReadRate, profile.ReadRate)
 	profile.WriteRate = getOverride(f.WriteRate, profile.ReadRate/workload.ReadsPerWrite)
@@ -93,11 +117,24 @@ func getOverride[T any](override *T, defaultValue T) T {
 	return defaultValue
 }
 
-func (c *benchRunCommand) buildOptions() (workload.Options, error) {
-	profile, err := c.buildProfile()
-	if err != nil {
-		return workload.Options{}, err
+func (c *benchTargetFlags) isShare() bool { return c.NodeName != "" || c.SiteName != "" }
+
+func (c *benchTargetFlags) buildOptions(profile workload.Profile, topology string, startAt time.Time) (workload.Options, error) {
+	if c.Part != nil && c.SiteName == "" {
+		return workload.Options{}, errors.New("--part needs --site")
 	}
+	options, err := c.loadCluster(profile, topology)
+	options.Progress = os.Stderr
+	if c.NodeName != "" {
+		options.Share = &workload.Share{NodeName: c.NodeName, StartAt: startAt}
+	} else if c.SiteName != "" {
+		part := getOverride(c.Part, partFlag{1, 1})
+		options.Share = &workload.Share{SiteName: c.SiteName, PartIndex: part.number - 1, PartCount: part.count, StartAt: startAt}
+	}
+	return options, err
+}
+
+func (c *benchTargetFlags) loadCluster(profile workload.Profile, topology string) (workload.Options, error) {
 	if c.DataDirectory != "" {
 		manifest, err := devcluster.LoadManifest(c.DataDirectory)
 		if err != nil {
@@ -110,8 +147,8 @@ func (c *benchRunCommand) buildOptions() (workload.Options, error) {
 		return workload.Options{}, err
 	}
 	var network *wan.Topology
-	if c.Topology != "" {
-		if network, err = wan.LoadTopology(c.Topology); err != nil {
+	if topology != "" {
+		if network, err = wan.LoadTopology(topology); err != nil {
 			return workload.Options{}, err
 		}
 	}
@@ -119,24 +156,29 @@ func (c *benchRunCommand) buildOptions() (workload.Options, error) {
 }
 
 func (c *benchRunCommand) Run(ctx context.Context, output io.Writer) error {
-	if isShare := c.NodeName != ""; !c.IsLoadOnly && (isShare == c.StartAt.IsZero() || isShare != (c.OutputPath != "")) {
-		return errors.New("--node, --start-at and --output must be used together")
+	if !c.IsLoadOnly && (c.isShare() == c.StartAt.IsZero() || c.isShare() != (c.OutputPath != "")) {
+		return errors.New("--site or --node, --start-at and --output must be used together")
 	}
-	options, err := c.buildOptions()
+	profile, err := c.buildProfile()
+	if err != nil {
+		return err
+	}
+	options, err := c.buildOptions(profile, c.Topology, c.StartAt)
 	if err != nil {
 		return err
 	}
 	if err := options.SetProxies(c.Proxies); err != nil {
 		return err
 	}
-	options.SkipLoad, options.MinSuccessRatio, options.Progress = c.SkipsLoad, c.MinSuccessRatio, os.Stderr
+	options.SkipLoad, options.MinSuccessRatio = c.SkipsLoad, c.MinSuccessRatio
+	options.CheckpointPath, options.WriteLogPath = c.CheckpointPath, c.WriteLogPath
 	if c.NodeName != "" {
-		options.Share = &workload.Share{NodeName: c.NodeName, StartAt: c.StartAt}
 		if err := options.SetProbePorts(c.ProbePortOffset); err != nil {
 			return err
 		}
 	}
 	if c.IsLoadOnly {
+		options.LoadRate = getOverride(c.WriteRate, 0)
 		return workload.Load(ctx, options)
 	}
 	debug.SetGCPercent(400) // The history only grows, so a collection frees little and delays sends.

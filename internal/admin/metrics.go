@@ -29,6 +29,9 @@ var valueTypes = map[string]prometheus.ValueType{
 	"config_version": prometheus.GaugeValue,
 	"resident_bytes": prometheus.GaugeValue,
 	"cpu_seconds":    prometheus.CounterValue,
+
+	"machine_cpu_seconds":   prometheus.CounterValue,
+	"machine_steal_seconds": prometheus.CounterValue,
 }
 
 // irregularPlurals has the metric names of the STEM_count fields for which STEM and an "s" is not the plural.

@@ -60,6 +60,7 @@ func (s *server) buildStatus(getProtocol func(*replica.Engine) status.Protocol) 
 		result.StoredKeyCount += s.store.CountKeys(rangeID)
 	}
 	result.CPUSeconds = runner.GetCPUTime().Seconds()
+	result.MachineTimes = status.ReadMachineTimes()
 	result.ResidentBytes = uint64(getResidentSize())
 	return result
 }

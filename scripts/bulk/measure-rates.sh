@@ -33,7 +33,7 @@ run_beside_workload() {
     return
   fi
   "$LEASEKV" bench --config "$config" --keys 9000 --load-only 2>/dev/null
-  "$LEASEKV" bench --config "$config" --keys 9000 --no-load --reads "$read_rate" --warm-up 2s --duration "${duration_seconds}s" --json \
+  "$LEASEKV" bench --config "$config" --keys 9000 --no-load --direct --control 0 --reads "$read_rate" --warm-up 2s --duration "${duration_seconds}s" --json \
     2>/dev/null >"$directory/bench.json" &
   sleep 2
   end_seconds=$((SECONDS + duration_seconds))

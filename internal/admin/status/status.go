@@ -169,6 +169,7 @@ type Peer struct {
 
 // Resources is what the process has consumed.
 type Resources struct {
+	MachineTimes
 	LocalReadCount    uint64  `json:"local_read_count"` // Read commands answered without a wait.
 	CPUSeconds        float64 `json:"cpu_seconds"`
 	ResidentBytes     uint64  `json:"resident_bytes"`

@@ -1,6 +1,9 @@
 package history
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 const (
 	shardCount  = 64
@@ -50,15 +53,24 @@ func (r *Recorder) Record(operation Operation) {
 	}
 }
 
-// GetOperations returns a copy of the history, with one Operation for all reads of a value.
-func (r *Recorder) GetOperations() []Operation {
-	var operations []Operation
+// GetWrites returns a copy of the history without the reads.
+func (r *Recorder) GetWrites() []Operation {
+	var chunks [][]Operation // The elements of a chunk never change.
 	for index := range r.shards {
 		s := &r.shards[index]
 		s.mutex.Lock()
-		for _, chunk := range s.writes {
-			operations = append(operations, chunk...)
-		}
+		chunks = append(chunks, s.writes...)
+		s.mutex.Unlock()
+	}
+	return slices.Concat(chunks...)
+}
+
+// GetOperations returns a copy of the history, with one Operation for all reads of a value.
+func (r *Recorder) GetOperations() []Operation {
+	operations := r.GetWrites()
+	for index := range r.shards {
+		s := &r.shards[index]
+		s.mutex.Lock()
 		for key, reads := range s.reads {
 			operations = append(operations,
 				Operation{Key: key.key, Value: key.value, Kind: key.kind, Start: reads.maxStart, End: reads.minEnd})

@@ -1,10 +1,10 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
-	"math/big"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -18,9 +18,10 @@ import (
 
 const (
 	typicalWriteLatency = 450 * time.Millisecond
-	// loadWindow is the least number of preload writes in flight, which loads 9,000 keys a second.
-	loadWindow     = 4096
+	// minWriteWindow is the first number of writes in flight in a preload, and the least in a mass freeze.
+	minWriteWindow = 4096
 	readBackWindow = 64
+	wideReadWindow = 1024 // For millions of keys.
 	minBackoff     = 20 * time.Millisecond
 	maxBackoff     = 2 * time.Second
 )
@@ -28,13 +29,21 @@ const (
 // executeAll runs requests with at most window of them in flight. A request that is backing off keeps its part of the
 // window, so refusals lower the rate.
 func (g *generator) executeAll(ctx context.Context, window int, requests iter.Seq[request]) error {
+	return runConcurrently(ctx, window, requests, func(ctx context.Context, r request) error {
+		_, err := g.executeWithRetry(ctx, r)
+		return err
+	})
+}
+
+// runConcurrently calls handle for each item, on up to window goroutines, until the first error.
+func runConcurrently[T any](ctx context.Context, window int, items iter.Seq[T], handle func(context.Context, T) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(window)
-	for r := range requests {
+	for item := range items {
 		if groupCtx.Err() != nil {
 			break
 		}
-		group.Go(func() error { return g.executeWithRetry(groupCtx, r) })
+		group.Go(func() error { return handle(groupCtx, item) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -42,20 +51,38 @@ func (g *generator) executeAll(ctx context.Context, window int, requests iter.Se
 	return context.Cause(ctx)
 }
 
-// executeWithRetry gives each attempt of a write a new value, so that the history accounts for all of them.
-func (g *generator) executeWithRetry(ctx context.Context, r request) error {
+// runWithProgress calls report at each progressInterval, and after run. An error of report cancels run.
+func runWithProgress(ctx context.Context, run func(context.Context) error, report func() error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var reporter errgroup.Group
+	reporter.Go(func() (err error) {
+		defer cancel()
+		for err == nil && retry.Sleep(ctx, progressInterval) == nil {
+			err = report()
+		}
+		return err
+	})
+	err := run(ctx)
+	cancel()
+	return cmp.Or(reporter.Wait(), err, report())
+}
+
+// executeWithRetry returns the value of the successful completion. Except in the preload, it gives each attempt of a write a
+// new value, so that the history accounts for all of them.
+func (g *generator) executeWithRetry(ctx context.Context, r request) (value uint64, _ error) {
 	r.isBulk, r.scheduledTime = true, g.getTime()
 	deadline := g.getTime() + g.options.RetryTimeout
-	for backoff := minBackoff; g.executeRequest(r).outcome != history.Succeeded; backoff = min(2*backoff, maxBackoff) {
-		if g.getTime() > deadline {
-			return fmt.Errorf("%s of %s at site %s did not succeed within %v%s", commandFormats[r.command].name,
-				r.key.appendName(nil, g.runID), g.options.Sites[r.siteIndex].Name, g.options.RetryTimeout, g.describeFirstViolation())
+	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		if result := g.executeRequest(r); result.outcome == history.Succeeded {
+			return result.value, nil
+		} else if g.getTime() > deadline {
+			return 0, fmt.Errorf("%s of %s at site %s did not succeed within %v: %s%s", commandFormats[r.command].name,
+				r.key.appendName(nil, g.runID), g.options.Sites[r.siteIndex].Name, g.options.RetryTimeout, result.failure, g.describeFirstViolation())
 		}
 		if retry.Sleep(ctx, backoff/2+rand.N(backoff)) != nil {
-			return context.Cause(ctx)
+			return 0, context.Cause(ctx)
 		}
 	}
-	return nil
 }
 
 func (g *generator) describeFirstViolation() string {
@@ -67,9 +94,9 @@ func (g *generator) describeFirstViolation() string {
 	return " (first wrong reply: " + g.violations[0] + ")"
 }
 
-// getWriteWindow returns this process's part of loadWindow, or of what the measurement has in flight, if that is more.
+// getWriteWindow returns this process's part of minWriteWindow, or of what the measurement has in flight, if that is more.
 func (g *generator) getWriteWindow() int {
-	window := max(loadWindow, g.options.WriteRate*typicalWriteLatency.Seconds()*g.getOwnedSlotShare())
+	window := max(minWriteWindow, g.options.WriteRate*typicalWriteLatency.Seconds()*g.getOwnedSlotShare())
 	return max(int(window*g.getSiteShare()), 1)
 }
 
@@ -79,57 +106,25 @@ func (g *generator) getHomeSite(card cardID) (siteIndex int, isLocal bool) {
 	return siteIndex, g.sites[siteIndex] != nil && g.isOwned(card)
 }
 
-// getLoadStride returns the step between consecutive cards of the preload. It is coprime to cardCount, so every card is
-// visited once. Seed 1 loads in ascending order. Other seeds scatter the cards, so that a repeated load leaves segments
-// partly live, as real overwrites do, instead of emptying them in order.
-func getLoadStride(seed, cardCount uint64) uint64 {
-	const multiplier = 2654435761
-	stride := (seed-1)*multiplier%cardCount + 1
-	for new(big.Int).GCD(nil, nil, new(big.Int).SetUint64(stride), new(big.Int).SetUint64(cardCount)).Uint64() != 1 {
-		stride++
-	}
-	return stride
-}
-
-// loadKeys writes each card from its home site.
-func (g *generator) loadKeys(ctx context.Context) error {
-	g.printProgress("loading %d cards", g.traffic.cardCount)
-	nextProgressTime := g.getTime() + progressInterval
-	cardCount := uint64(g.traffic.cardCount)
-	stride := getLoadStride(g.options.Seed, cardCount)
-	err := g.executeAll(ctx, g.getWriteWindow(), func(yield func(request) bool) {
-		for index := range cardCount {
-			card := cardID(index * stride % cardCount)
-			siteIndex, isLocal := g.getHomeSite(card)
-			if !isLocal {
-				continue
-			}
-			for key := card.getKey(freezeField); key <= card.getKey(tokenField); key++ {
-				if !key.isAbsent() && !yield(request{command: setCommand, siteIndex: siteIndex, key: key}) {
-					return
-				}
-			}
-			if now := g.getTime(); now > nextProgressTime {
-				nextProgressTime = now + progressInterval
-				g.printProgress("loaded %d%%", index*100/cardCount)
-			}
+// listWrittenKeys returns the keys of writes that must exist, in ascending order.
+func listWrittenKeys(writes []history.Operation) (keys []keyID) {
+	for _, write := range writes {
+		if write.Outcome == history.Succeeded || keyID(write.Key).getCard() < firstProbeCard {
+			keys = append(keys, keyID(write.Key))
 		}
-	})
-	if err != nil {
-		return fmt.Errorf("preload: %w", err)
 	}
-	return nil
+	slices.Sort(keys)
+	return slices.Compact(keys)
 }
 
 // readBack reads every written key at one site, and the sampled cards at every site. The replies enter the history,
 // whose check then finds any lost write. It returns the number of keys read, and a problem for each site that failed.
-func (g *generator) readBack(ctx context.Context) (keyCount uint64, problems []string) {
-	var written, sampled []keyID
-	for _, operation := range g.recorder.GetOperations() {
-		if !operation.IsRead() && (operation.Outcome == history.Succeeded || keyID(operation.Key).getCard() < firstProbeCard) {
-			written = append(written, keyID(operation.Key))
-		}
+func (g *generator) readBack(ctx context.Context, written []keyID) (keyCount uint64, problems []string) {
+	window := readBackWindow
+	if len(written) > wideReadWindow*readBackWindow {
+		window = wideReadWindow
 	}
+	var sampled []keyID
 	for card := range g.traffic.sampledCards {
 		if !g.isOwned(card) {
 			continue
@@ -149,7 +144,7 @@ func (g *generator) readBack(ctx context.Context) (keyCount uint64, problems []s
 		slices.Sort(keys)
 		keys, written = slices.Compact(keys), nil
 		group.Go(func() {
-			err := g.executeAll(ctx, readBackWindow, func(yield func(request) bool) {
+			err := g.executeAll(ctx, window, func(yield func(request) bool) {
 				for _, key := range keys {
 					if !yield(request{command: getCommand, siteIndex: siteIndex, key: key}) {
 						return

@@ -145,13 +145,22 @@ type siteClient struct {
 	clientAddresses map[string]string
 }
 
+// newUnmappedSite sends every request to the first of nodes or, while that is down, to the others.
+func (c *client) newUnmappedSite(nodes []Node) *siteClient {
+	s, table := &siteClient{client: c}, &routingTable{}
+	for _, node := range nodes {
+		table.nodes = append(table.nodes, c.newNode(node.ClientAddress))
+	}
+	table.intervals = []slotInterval{{node: table.nodes[0]}}
+	s.table.Store(table)
+	c.goroutines.Go(s.monitorNodes)
+	return s
+}
+
 func (c *client) connectSite(site Site) (*siteClient, error) {
 	s, table := &siteClient{client: c, clientAddresses: map[string]string{}}, &routingTable{}
 	if site.ProxyAddress != "" {
-		proxy := c.newNode(site.ProxyAddress)
-		s.table.Store(&routingTable{nodes: []*nodeClient{proxy}, intervals: []slotInterval{{node: proxy}}})
-		c.goroutines.Go(s.monitorNodes)
-		return s, nil
+		return c.newUnmappedSite([]Node{{ClientAddress: site.ProxyAddress}}), nil
 	}
 	for _, node := range site.Nodes {
 		table.nodes = append(table.nodes, c.newNode(node.ClientAddress))

@@ -27,16 +27,20 @@ func NewOptions(configuration *config.Config, network *wan.Topology, profile Pro
 		return Options{}, err
 	}
 	cluster, options := configuration.Cluster, Options{Profile: profile, Access: access}
+	options.OmitsOnce = configuration.Clock.Source == config.ClockSourceNone
 	options.GetStatus = func(ctx context.Context, node Node) (*status.Node, error) {
 		document, err := admin.NewUserClient(adminAccess, node.AdminAddress).GetStatus(ctx)
 		return &document.Node, err
 	}
 	for _, clusterSite := range cluster.Sites {
-		site := Site{Name: clusterSite.Name, GetPrimaryIndex: func(slot topology.Slot) int {
-			holders := cluster.GetHolders(clusterSite.Name, slot.GetRange(cluster.RangeCount))
-			return slices.IndexFunc(cluster.GetSiteNodes(clusterSite.Name), func(id topology.NodeID) bool { return slices.Index(holders, id) == 0 })
+		nodeIDs := cluster.GetSiteNodes(clusterSite.Name)
+		site := Site{Name: clusterSite.Name, GetHolderIndexes: func(slot topology.Slot) (indexes []int) {
+			for _, id := range cluster.GetHolders(clusterSite.Name, slot.GetRange(cluster.RangeCount)) {
+				indexes = append(indexes, slices.Index(nodeIDs, id))
+			}
+			return indexes
 		}}
-		for _, id := range cluster.GetSiteNodes(site.Name) {
+		for _, id := range nodeIDs {
 			node := cluster.GetNode(id)
 			clusterClientAddress, err := topology.AddPortOffset(node.ClientAddress, configuration.ClusterClientPortOffset)
 			if err != nil {

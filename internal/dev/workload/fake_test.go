@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -36,7 +37,10 @@ func startFakeCluster(t *testing.T, siteCount, nodesPerSite int) *fakeCluster {
 func startFakeClusterWithTLS(t *testing.T, siteCount, nodesPerSite int, configuration *tls.Config) *fakeCluster {
 	cluster := &fakeCluster{values: map[string]string{}, firstValues: map[string]string{}}
 	for siteIndex := range siteCount {
-		site := Site{Name: fmt.Sprintf("site%d", siteIndex)}
+		site := Site{Name: fmt.Sprintf("site%d", siteIndex), GetHolderIndexes: func(slot topology.Slot) []int {
+			first := int(slot) * nodesPerSite / topology.SlotCount
+			return slices.Compact([]int{first, (first + 1) % nodesPerSite})
+		}}
 		slots := fmt.Sprintf("*%d\r\n", nodesPerSite)
 		var listeners []net.Listener
 		for index := range nodesPerSite {
@@ -110,6 +114,18 @@ func (c *fakeCluster) executeCommand(values map[string]string, arguments []strin
 			c.firstValues[key] = arguments[2]
 		}
 		return "+OK\r\n"
+	case "MSET":
+		for pair := range slices.Chunk(arguments[1:], 2) {
+			c.executeCommand(values, []string{"SET", pair[0], pair[1]})
+		}
+		return "+OK\r\n"
+	case "ECHO":
+		return string(protocol.AppendBulk(nil, key))
+	case "ONCE":
+		if values[key] == "" {
+			values[key] = c.executeCommand(values, arguments[onceArgumentCount:])
+		}
+		return values[key]
 	case "INCRBY":
 		count, _ := strconv.Atoi(values[key])
 		values[key] = strconv.Itoa(count + 1)

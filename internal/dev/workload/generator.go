@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,7 +18,6 @@ import (
 const (
 	progressInterval     = 5 * time.Second
 	maxViolationMessages = 20
-	writeSequenceBits    = 40 // A write ID is the process index, then a sequence number.
 )
 
 var errLateStart = errors.New("the start time passed before this process was ready")
@@ -32,21 +29,30 @@ type generator struct {
 	traffic     *traffic
 	runID       uint64
 	sites       []*siteClient // By site index. A share connects only to its own site.
+	probedSites []*siteClient // By site index, for the freeze probe of a part.
+	routedSites []*routedSite // By site index. Nil for a site whose requests go directly to its nodes, or to a proxy.
 	// startTime is when the measurement starts, and is set before any measured request is sent.
 	startTime  time.Duration
 	pacerCount int
 
-	// These describe the node of a share. shareNode is nil without a share.
+	// These describe a share. shareNode is nil unless it is that of a node.
 	processIndex   int
 	shareSiteIndex int
 	shareNode      *nodeClient
 	ownedSlots     map[topology.Slot]bool
 	takeover       takeover
 
-	lastWriteID atomic.Uint64
-	inFlight    sync.WaitGroup
-	recorder    history.Recorder
-	statistics  []lockedStatistics
+	writeIDMutex          sync.Mutex
+	lastWriteMicroseconds int64
+
+	// recordRead takes each intact value that a read has returned.
+	recordRead  func(key keyID, version valueVersion, start, end time.Duration)
+	writtenKeys keySet
+	// hasLoadedAllKeys is set if every value from before the run must be that of this process's preload.
+	hasLoadedAllKeys bool
+	inFlight         sync.WaitGroup
+	recorder         history.Recorder
+	statistics       []lockedStatistics
 
 	violationMutex sync.Mutex
 	violations     []string
@@ -69,16 +75,6 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	return report, report.Err()
 }
 
-// Load only preloads the keys, or a share of them.
-func Load(ctx context.Context, options Options) error {
-	g, err := newGenerator(ctx, &options)
-	if err != nil {
-		return err
-	}
-	defer g.close()
-	return g.loadKeys(ctx)
-}
-
 // Measure is Run without the report: it returns a Result for Merge.
 func Measure(ctx context.Context, options Options) (*Result, error) {
 	g, err := newGenerator(ctx, &options)
@@ -96,7 +92,12 @@ func Measure(ctx context.Context, options Options) (*Result, error) {
 		return nil, err
 	}
 	g.printProgress("reading back")
-	result.ReadBackCount, result.Problems = g.readBack(ctx)
+	writes := g.recorder.GetWrites()
+	logErr := g.saveWriteLog(writes)
+	result.ReadBackCount, result.Problems = g.readBack(ctx, listWrittenKeys(writes))
+	if logErr != nil {
+		result.Problems = append(result.Problems, "save the write log: "+logErr.Error())
+	}
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
@@ -119,10 +120,11 @@ func newGenerator(ctx context.Context, options *Options) (*generator, error) {
 		return nil, err
 	}
 	g := &generator{
-		traffic: newTraffic(options), runID: rand.Uint64(),
+		traffic: newTraffic(options), routedSites: make([]*routedSite, len(options.Sites)),
 		sites: make([]*siteClient, len(options.Sites)), statistics: make([]lockedStatistics, len(options.Sites)),
 	}
 	g.options, g.origin, g.complete = options, time.Now(), g.completeRequest
+	g.runID, g.recordRead, g.writtenKeys = uint64(g.origin.UnixNano()), g.addReadToHistory, newKeySet(g.traffic.cardCount)
 	g.ctx, g.closeClient = context.WithCancel(ctx)
 	if err := g.connectSites(); err != nil {
 		g.close()
@@ -152,7 +154,7 @@ func (g *generator) openConnections() {
 	openShare := min(g.options.Duration.Seconds()/10, 1) // A short run is not worth all the handshakes.
 	var group sync.WaitGroup
 	for siteIndex, site := range g.sites {
-		if site == nil {
+		if site == nil || g.routedSites[siteIndex] != nil {
 			continue
 		}
 		nodes := site.table.Load().nodes
@@ -183,6 +185,9 @@ func (g *generator) close() {
 
 // runLoad runs the warm-up and the measurement, and waits for the last reply.
 func (g *generator) runLoad(ctx context.Context, result *Result) error {
+	if err := g.connectRoutedSites(); err != nil {
+		return err
+	}
 	g.openConnections()
 	runtime.GC() // Otherwise the garbage of the preload starts a collection during the measurement.
 	warmUpTime := g.getTime()
@@ -200,6 +205,7 @@ func (g *generator) runLoad(ctx context.Context, result *Result) error {
 	group.Go(func() error { return g.exchangeHeartbeats(ctx) })
 	g.startPacers(ctx, group)
 	g.startOverload(ctx, group)
+	g.startControl(ctx, group)
 	group.Go(func() error {
 		result.Nodes, result.GeneratorCores = g.measureResources(ctx)
 		return context.Cause(ctx)

@@ -3,6 +3,7 @@ package workload
 import (
 	"encoding/binary"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -70,3 +71,11 @@ func hashPair(first, second uint64) uint64 {
 	binary.LittleEndian.PutUint64(buffer[:], first)
 	return xxh3.HashSeed(buffer[:], second)
 }
+
+// keySet has one bit for each key of the cards. Other keys share those bits, so it can have false positives.
+type keySet []atomic.Uint64
+
+func newKeySet(cardCount cardID) keySet { return make(keySet, cardCount.getKey(0)/64+1) }
+
+func (s keySet) addKey(key keyID)      { s[key/64%keyID(len(s))].Or(1 << (key % 64)) }
+func (s keySet) hasKey(key keyID) bool { return s[key/64%keyID(len(s))].Load()>>(key%64)&1 != 0 }

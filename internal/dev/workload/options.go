@@ -37,8 +37,9 @@ type Site struct {
 	ProbeAddress string
 	// ProxyAddress, if set, is a standalone server without TLS that gets all requests of the site.
 	ProxyAddress string
-	// GetPrimaryIndex, if not nil, divides the slots among the Shares, by index in Nodes. Unlike the slot map, it ignores health.
-	GetPrimaryIndex func(topology.Slot) int
+	// GetHolderIndexes, if not nil, returns the holders of a slot, by index in Nodes. Unlike the slot map, it ignores health.
+	// The Share of the first one owns the slot.
+	GetHolderIndexes func(topology.Slot) []int
 }
 
 // Distribution selects how cards are chosen.
@@ -79,6 +80,11 @@ type Profile struct {
 	HotWriteRate float64 `json:"hot_write_rate"`
 	// IsHotCounter makes the hot writes INCRBY of a counter that the card's checks read too, instead of SET.
 	IsHotCounter bool `json:"is_hot_counter"`
+	// IsRouted sends checks and writes as the Go client does, with hedging, retries and fallback to other sites. Otherwise
+	// each goes to one node, once, so that every failure and every reply of a node shows.
+	IsRouted bool `json:"is_routed"`
+	// ControlShare is the rate of controls, which are ECHOs on the path of the checks, as a share of the rate of checks.
+	ControlShare float64 `json:"control_share"`
 	// IsMultiplexed puts all reads of a node on one connection.
 	IsMultiplexed bool          `json:"is_multiplexed"`
 	Seed          uint64        `json:"seed"`
@@ -89,6 +95,9 @@ type Profile struct {
 }
 
 const maxRate, maxBucketCount = 1e8, 100_000
+
+// maxKeyCount keeps the product of two card numbers within 64 bits.
+const maxKeyCount = 10_000_000_000
 
 // ReadsPerWrite is the ratio of the purchase workload.
 const ReadsPerWrite = 50
@@ -137,6 +146,14 @@ type Options struct {
 	Profile
 	// SkipLoad reuses the keys that an earlier run loaded.
 	SkipLoad bool
+	// CheckpointPath, if set, names the file in which the preload saves its progress, and from which it resumes.
+	CheckpointPath string
+	// LoadRate, if not zero, limits the keys per second that all processes together preload.
+	LoadRate float64
+	// WriteLogPath, if set, names a file that gets every write of the process, for Verify.
+	WriteLogPath string
+	// OmitsOnce is for a cluster without a clock bound, which cannot run ONCE.
+	OmitsOnce bool
 	// RequestTimeout ends the wait for a reply. The default, 5 s, exceeds the server's own limit.
 	RequestTimeout time.Duration
 	// RetryTimeout limits the retries of one request during the preload and the read-back. The default is 60 s.
@@ -162,13 +179,17 @@ type Options struct {
 	SlotsRefreshInterval time.Duration
 	// Observe, if set, receives each measured check and write. Calls are concurrent and must not block.
 	Observe func(Observation)
-	// Share, if set, restricts the run to the load of one node.
+	// Share, if set, restricts the run to the load of one node, or to a part of that of one site.
 	Share *Share
 }
 
-// Share identifies one of the processes that together generate the load, one for each node.
+// Share identifies one of the processes that together generate the load. Each site has one for each of its nodes, or
+// PartCount that belong to no node. Each owns some slots of its site.
 type Share struct {
 	NodeName string
+	// SiteName, PartIndex and PartCount replace NodeName.
+	SiteName             string
+	PartIndex, PartCount int
 	// StartAt is when the warm-up starts. It must be equal in all processes, and after the end of their preloads.
 	StartAt time.Time
 }
@@ -202,6 +223,10 @@ func (o *Options) validate() error {
 		return fmt.Errorf("write rate %v or hot write rate %v is not in [0, %v]", o.WriteRate, o.HotWriteRate, maxRate)
 	case o.KeyCount < keysPerCard*len(o.Sites):
 		return fmt.Errorf("key count %d is less than %d, one card per site", o.KeyCount, keysPerCard*len(o.Sites))
+	case o.KeyCount > maxKeyCount:
+		return fmt.Errorf("key count %d exceeds %d", o.KeyCount, maxKeyCount)
+	case !(o.ControlShare >= 0 && o.ControlShare <= 1):
+		return fmt.Errorf("control share %v is not in [0, 1]", o.ControlShare)
 	case o.Distribution != Zipf && o.Distribution != Uniform:
 		return fmt.Errorf("distribution %q is not zipf or uniform", o.Distribution)
 	case !slices.Contains([]ValueSizes{StandardValues, SmallValues, MixedValues, CardValues, EncryptedCardValues}, o.ValueSizes):

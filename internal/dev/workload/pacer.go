@@ -38,6 +38,21 @@ func (g *generator) startPacers(ctx context.Context, group *errgroup.Group) {
 	})
 }
 
+// startControl sends each control to the nodes of a card that is drawn like that of a check.
+func (g *generator) startControl(ctx context.Context, group *errgroup.Group) {
+	if g.options.ControlShare == 0 {
+		return
+	}
+	g.startArrivals(ctx, group, arrivals{
+		rate: g.options.ControlShare * g.traffic.getPurchaseReadRate(), start: g.startTime - g.options.WarmUp, end: g.startTime + g.options.Duration,
+		draw: func(random *rand.Rand, siteIndex int) request {
+			r := g.traffic.drawPurchaseRead(random, siteIndex)
+			r.command = controlCommand
+			return r
+		},
+	})
+}
+
 // startArrivals divides process among the pollers.
 func (g *generator) startArrivals(ctx context.Context, group *errgroup.Group, process arrivals) {
 	process.rate *= g.getSiteShare() / float64(len(g.pollers))
@@ -85,7 +100,7 @@ func (p *pacer) sendDue() {
 	}
 }
 
-// drawNext replaces next. A share draws the whole load of its site and sends only what its node owns.
+// drawNext replaces next. A share draws the whole load of its site and sends only what it owns.
 func (p *pacer) drawNext() {
 	g := p.generator
 	for scheduledTime := p.next.scheduledTime; ; {
@@ -95,7 +110,7 @@ func (p *pacer) drawNext() {
 			return
 		}
 		siteIndex := g.shareSiteIndex
-		if g.shareNode == nil {
+		if g.options.Share == nil {
 			siteIndex = g.traffic.drawSite(p.random)
 		}
 		r := p.draw(p.random, siteIndex)

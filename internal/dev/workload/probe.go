@@ -27,9 +27,17 @@ type probeMessage struct {
 	Value   uint64
 }
 
-// startProbes starts the freeze probe of each site. With shares, the process of a site's first node runs it.
+// startProbes starts the freeze probe of each site. With shares, the process of a site's first node or part runs it.
+// That of a node asks the process of the other site to read. That of a part, which knows no other process, reads there itself.
 func (g *generator) startProbes(ctx context.Context, group *errgroup.Group) error {
-	if share := g.options.Share; share != nil {
+	if share := g.options.Share; share != nil && share.NodeName == "" {
+		if share.PartIndex > 0 {
+			return nil
+		}
+		for _, site := range g.options.Sites {
+			g.probedSites = append(g.probedSites, g.newUnmappedSite(site.Nodes))
+		}
+	} else if share != nil {
 		if g.options.Sites[g.shareSiteIndex].Nodes[0].Name != share.NodeName {
 			return nil
 		}
@@ -91,7 +99,11 @@ func (g *generator) runProbe(ctx context.Context, siteIndex int) {
 }
 
 func (g *generator) readProbe(siteIndex int, message probeMessage) history.Outcome {
-	read := g.executeRequest(request{command: getCommand, siteIndex: siteIndex, key: message.Key})
+	r := request{command: getCommand, siteIndex: siteIndex, key: message.Key}
+	if g.sites[siteIndex] == nil {
+		r.remoteSite = g.probedSites[siteIndex]
+	}
+	read := g.executeRequest(r)
 	if read.outcome == history.Succeeded && read.value != message.Value {
 		g.addViolation(siteIndex, message.Key,
 			fmt.Errorf("stale read: the freeze probe read %#x after %#x was acknowledged", read.value, message.Value))
@@ -100,7 +112,7 @@ func (g *generator) readProbe(siteIndex int, message probeMessage) history.Outco
 }
 
 func (g *generator) requestProbeRead(ctx context.Context, siteIndex int, message probeMessage) history.Outcome {
-	if g.sites[siteIndex] != nil {
+	if g.sites[siteIndex] != nil || g.probedSites != nil {
 		return g.readProbe(siteIndex, message)
 	}
 	dialer := net.Dialer{Timeout: g.options.RequestTimeout}

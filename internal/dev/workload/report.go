@@ -21,6 +21,8 @@ type Report struct {
 	// WorstSite is the element of Sites with the highest check p99, without its timeline.
 	WorstSite SiteReport   `json:"worst_site"`
 	Sites     []SiteReport `json:"sites"`
+	// SitesOverLimit names the sites whose IsWithinLimit is false.
+	SitesOverLimit []string `json:"sites_over_limit"`
 
 	ProbeWrites Latency `json:"probe_writes"` // The time for a freeze to be acknowledged.
 	ProbeReads  Latency `json:"probe_reads"`  // From that acknowledgement to the reply at the farthest site.
@@ -33,7 +35,7 @@ type Report struct {
 	// Lateness is the delay from the scheduled to the actual send. All latencies include Lateness.
 	Lateness       Latency `json:"generator_lateness"`
 	GeneratorCores float64 `json:"generator_cores"` // Of the busiest process.
-	// MissingResultCount counts the nodes whose share of the load is not in a merged report.
+	// MissingResultCount counts the processes whose share of the load is not in a merged report.
 	MissingResultCount int `json:"missing_result_count"`
 
 	// TakenOverCount counts the requests that processes sent for failed machines of their sites.
@@ -56,6 +58,16 @@ type SiteReport struct {
 	HotChecks    Latency `json:"hot_checks"`    // Of the most read card, which has the hot key.
 	AbsentChecks Latency `json:"absent_checks"` // Of cards whose token is absent.
 	Writes       Latency `json:"writes"`
+	Control      Latency `json:"control"`
+	Lateness     Latency `json:"generator_lateness"`
+	// CheckLimit is the highest check p99 that the control allows.
+	CheckLimit    Milliseconds `json:"check_limit_ms"`
+	IsWithinLimit bool         `json:"is_within_limit"`
+	// These are the highest shares of steal on any machine of the generators, and of the nodes, or nil if none is known.
+	GeneratorSteal *float64 `json:"generator_steal_share"`
+	NodeSteal      *float64 `json:"node_steal_share"`
+	HedgeCount     int64    `json:"hedge_count"`    // Reads, including controls, that were also sent to another node.
+	FallbackCount  int64    `json:"fallback_count"` // Reads that another site answered.
 	Outcomes
 	// LocalReadShare is the share of reads answered inside the site, and ImmediateReadShare the share that did not
 	// wait either. They are nil without status counters.
@@ -99,15 +111,20 @@ func newReport(result *Result, resultCount int) *Report {
 		Violations: result.Violations[:min(len(result.Violations), 2*maxViolationMessages)],
 	}
 	var total siteStatistics
-	nodeCount := 0
+	processCount := 0
 	for _, site := range result.Sites {
 		total.merge(&site.Statistics)
-		nodeCount += site.NodeCount
+		processCount += site.getProcessCount(result.PartCount > 0)
 		nodes := slices.DeleteFunc(slices.Clone(result.Nodes), func(node NodeUsage) bool { return node.Site != site.Name })
 		report.Sites = append(report.Sites, newSiteReport(site.Name, &site.Statistics, nodes, result.Profile.BucketWidth))
 	}
-	if result.NodeName != "" {
-		report.MissingResultCount = nodeCount - resultCount
+	for _, site := range report.Sites {
+		if !site.IsWithinLimit {
+			report.SitesOverLimit = append(report.SitesOverLimit, site.Name)
+		}
+	}
+	if result.ShareName != "" {
+		report.MissingResultCount = processCount - resultCount
 	}
 	report.Total = newSiteReport("all", &total, result.Nodes, result.Profile.BucketWidth)
 	report.Total.ViolationCount += result.InvalidKeyCount
@@ -115,7 +132,7 @@ func newReport(result *Result, resultCount int) *Report {
 	report.WorstSite.Timeline = nil
 	report.ProbeWrites = total.Latencies[probeWriteLatency].summarizeLatency()
 	report.ProbeReads = total.Latencies[probeReadLatency].summarizeLatency()
-	report.Lateness = total.Latencies[sendLateness].summarizeLatency()
+	report.Lateness = report.Total.Lateness
 	report.TakenOverCount, report.Overload = total.TakenOverCount, newOverloadReport(&result.Profile, &total)
 
 	seconds := result.Profile.Duration.Seconds()
@@ -148,9 +165,19 @@ func newSiteReport(name string, statistics *siteStatistics, nodes []NodeUsage, b
 		HotChecks:    statistics.Latencies[hotReadLatency].summarizeLatency(),
 		AbsentChecks: statistics.Latencies[absentReadLatency].summarizeLatency(),
 		Writes:       statistics.Latencies[writeLatency].summarizeLatency(),
+		Control:      statistics.Latencies[controlLatency].summarizeLatency(),
+		Lateness:     statistics.Latencies[sendLateness].summarizeLatency(),
+		HedgeCount:   statistics.HedgeCount, FallbackCount: statistics.FallbackCount,
+	}
+	report.applyCheckLimit()
+	if len(statistics.StealShares) > 0 {
+		report.GeneratorSteal = new(slices.Max(statistics.StealShares))
 	}
 	var readCount, localCount, immediateCount float64
 	for _, node := range nodes {
+		if node.StealShare >= 0 && (report.NodeSteal == nil || node.StealShare > *report.NodeSteal) {
+			report.NodeSteal = new(node.StealShare)
+		}
 		readCount += float64(node.ReadCount)
 		localCount += float64(node.LocalReadCount)
 		immediateCount += float64(node.ImmediateReadCount)

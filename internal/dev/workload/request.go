@@ -1,24 +1,30 @@
 package workload
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"math/bits"
 	"sync"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/dev/history"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/redis/routing"
 )
 
 type commandKind uint8
 
 const (
 	purchaseReadCommand commandKind = iota // MGET of a card's keys.
+	controlCommand                         // ECHO of a key's name, at the nodes of that key.
 	getCommand
 	getThenSetCommand // GET, whose reply starts a compareAndSetCommand.
 	setCommand
 	compareAndSetCommand
 	incrementCommand
+	loadCommand // MSET of a card's keys.
 )
 
 func (k commandKind) isRead() bool { return k <= getThenSetCommand }
@@ -31,7 +37,9 @@ type request struct {
 	isOverload    bool
 	isTakenOver   bool // The request belongs to the share of a machine that has failed.
 	siteIndex     int
-	node          *nodeClient // Set by send.
+	node          *nodeClient // Set by sendRequest, unless the request is routed.
+	fixedNode     *nodeClient // If not nil, no other node gets the request.
+	remoteSite    *siteClient // For a site whose load another process generates.
 	key           keyID       // For a check, the first key of the card.
 	value         uint64
 	expected      uint64
@@ -42,7 +50,8 @@ type request struct {
 
 type completion struct {
 	outcome history.Outcome
-	value   uint64 // Of the last key read, or the value written.
+	value   uint64 // The value read or written. For a check, a hash of its values.
+	failure string // The cause, if the outcome is not a success.
 }
 
 var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -50,6 +59,10 @@ var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
 // getKeyCount returns the number of keys of a request. Their IDs are consecutive.
 func (g *generator) getKeyCount(r request) int {
 	switch {
+	case r.command == loadCommand && r.key.getCard().getKey(tokenField).isAbsent():
+		return keysPerCard - 1
+	case r.command == loadCommand:
+		return keysPerCard
 	case r.command != purchaseReadCommand:
 		return 1
 	case r.key.getCard() == hotCard && g.options.IsHotCounter:
@@ -60,22 +73,36 @@ func (g *generator) getKeyCount(r request) int {
 
 // sendRequest encodes and sends a request without blocking. expectedValue is the operand of a compare-and-set.
 func (g *generator) sendRequest(r request, expectedValue []byte) {
+	routed := g.routedSites[r.siteIndex]
+	// The freeze probe, the read-back and the bulk writes go directly to a node, so that no other copy answers for it.
+	isRouted := routed != nil && !r.isBulk && r.done == nil
 	class := readClass
+	r.sentTime = g.getTime()
 	if !r.command.isRead() {
-		class, r.value = writeClass, g.lastWriteID.Add(1)
+		class = writeClass
 	}
-	if r.isBulk && class == writeClass && !r.isOverload {
+	if class == writeClass && r.command != loadCommand {
+		r.value = g.createWriteID(r.sentTime, isRouted)
+		g.writtenKeys.addKey(r.key)
+	}
+	g.inFlight.Add(1)
+	if isRouted {
+		routed.sendRequest(r, expectedValue)
+		return
+	}
+	if r.command == loadCommand {
 		class = preloadClass
 	} else if r.isBulk {
 		class = bulkClass
 	}
 	payload := payloadPool.Get().(*[]byte)
-	*payload = g.appendCommand((*payload)[:0], r, expectedValue)
-	r.node = g.sites[r.siteIndex].selectNode(r.key.getCard().getSlot())
+	*payload = g.appendCommand((*payload)[:0], r, expectedValue, false)
+	r.node = cmp.Or(r.remoteSite, g.sites[r.siteIndex]).selectNode(r.key.getCard().getSlot())
 	if r.isTakenOver && !g.shareNode.isDown.Load() {
 		r.node = g.shareNode
+	} else if r.fixedNode != nil {
+		r.node = r.fixedNode
 	}
-	g.inFlight.Add(1)
 	r.sentTime = g.getTime()
 	r.node.pools[class].sendRequest(r, *payload)
 	payloadPool.Put(payload)
@@ -91,21 +118,30 @@ func (g *generator) executeRequest(r request) completion {
 
 var commandFormats = [...]struct {
 	name               string
-	extraArgumentCount int
+	extraArgumentCount int // For each key.
 }{
 	purchaseReadCommand: {"MGET", 0}, getCommand: {"GET", 0}, getThenSetCommand: {"GET", 0},
 	setCommand: {"SET", 1}, compareAndSetCommand: {"SET", 3}, incrementCommand: {"INCRBY", 1},
+	controlCommand: {"ECHO", 0}, loadCommand: {"MSET", 1},
 }
 
-func (g *generator) appendCommand(buffer []byte, r request, expectedValue []byte) []byte {
+func (g *generator) appendCommand(buffer []byte, r request, expectedValue []byte, isOnce bool) []byte {
 	format, keyCount := commandFormats[r.command], g.getKeyCount(r)
-	buffer = protocol.AppendBulk(protocol.AppendHeader(buffer, protocol.KindArray, 1+keyCount+format.extraArgumentCount), format.name)
+	if argumentCount := 1 + keyCount*(1+format.extraArgumentCount); isOnce {
+		buffer = g.appendOnceArguments(protocol.AppendHeader(buffer, protocol.KindArray, onceArgumentCount+argumentCount), r)
+	} else {
+		buffer = protocol.AppendHeader(buffer, protocol.KindArray, argumentCount)
+	}
+	buffer = protocol.AppendBulk(buffer, format.name)
 	var name [64]byte
-	for offset := range keyID(keyCount) {
-		buffer = protocol.AppendBulk(buffer, (r.key+offset).appendName(name[:0], g.runID))
+	for key := r.key; key < r.key+keyID(keyCount); key++ {
+		buffer = protocol.AppendBulk(buffer, key.appendName(name[:0], g.runID))
+		if r.command == loadCommand {
+			buffer = g.options.ValueSizes.appendArgument(buffer, g.getLoadVersion(), key)
+		}
 	}
 	switch {
-	case r.command.isRead():
+	case r.command.isRead(), r.command == loadCommand:
 		return buffer
 	case r.command == incrementCommand:
 		return protocol.AppendBulk(buffer, "1")
@@ -122,9 +158,11 @@ func (g *generator) completeRequest(r request, response *protocol.Reply, err err
 	defer g.inFlight.Done()
 	now := g.getTime()
 	result := completion{outcome: g.classifyReply(r, response, err), value: r.value}
-	if !r.command.isRead() {
+	switch {
+	case r.command == loadCommand, r.command == controlCommand:
+	case !r.command.isRead():
 		g.recordWrite(r, response, result.outcome, now)
-	} else if result.outcome == history.Succeeded {
+	case result.outcome == history.Succeeded:
 		result = g.recordReads(r, response, now)
 	}
 	if r.command == getThenSetCommand && result.outcome == history.Succeeded {
@@ -135,18 +173,25 @@ func (g *generator) completeRequest(r request, response *protocol.Reply, err err
 	}
 	if r.isOverload {
 		g.measureOverload(r, result.outcome, err, now)
+	} else if r.isMeasured && r.command == controlCommand {
+		g.statistics[r.siteIndex].addLatency(controlLatency, now-r.scheduledTime, result.outcome == history.Succeeded)
 	} else if r.isMeasured {
 		g.recordMeasurement(r, result.outcome, now)
 		g.reportObservation(r, result.outcome, now)
 	}
 	if r.done != nil {
+		if err != nil {
+			result.failure = r.node.address + ": " + err.Error()
+		} else if response.Kind == protocol.KindError {
+			result.failure = fmt.Sprintf("%s: %q", r.node.address, response.Data)
+		}
 		r.done <- result
 	}
 }
 
 func (g *generator) classifyReply(r request, response *protocol.Reply, err error) history.Outcome {
 	switch {
-	case errors.Is(err, errNotSent):
+	case errors.Is(err, errNotSent), errors.Is(err, routing.ErrRefused):
 		return history.Refused
 	case errors.Is(err, protocol.ErrMalformedReply):
 		g.addViolation(r.siteIndex, r.key, err)
@@ -164,11 +209,14 @@ func (g *generator) classifyReply(r request, response *protocol.Reply, err error
 	switch r.command {
 	case purchaseReadCommand:
 		isValid = len(response.Elements) == g.getKeyCount(r)
+	case controlCommand:
+		var name [64]byte
+		isValid = response.Kind == protocol.KindBulk && bytes.Equal(response.Data, r.key.appendName(name[:0], g.runID))
 	case getCommand, getThenSetCommand:
 		isValid = response.Kind == protocol.KindBulk || response.Kind == protocol.KindNull
 	case incrementCommand:
 		isValid = response.Kind == protocol.KindInteger
-	case setCommand, compareAndSetCommand:
+	case setCommand, compareAndSetCommand, loadCommand:
 		if r.command == compareAndSetCommand && response.Kind == protocol.KindNull {
 			return history.Mismatched
 		}
@@ -187,15 +235,14 @@ func (g *generator) classifyReply(r request, response *protocol.Reply, err error
 
 func (g *generator) recordReads(r request, response *protocol.Reply, now time.Duration) (result completion) {
 	for offset := range g.getKeyCount(r) {
-		key, element, kind := r.key+keyID(offset), response, history.Read
+		key, element := r.key+keyID(offset), response
 		if r.command == purchaseReadCommand {
 			element = &response.Elements[offset]
 		}
-		if key.getField() == counterField {
-			kind = history.ReadCounter
+		version, err := decodeValue(element, g.runID, key)
+		if err == nil && g.hasLoadedAllKeys && key.getCard() < g.traffic.cardCount && !key.isAbsent() && version.runID != g.runID && version != g.getLoadVersion() {
+			err = errors.New("stale read or lost write: the value is neither that of the preload nor one of this run")
 		}
-		var err error
-		result.value, err = decodeValue(element, g.runID, key)
 		if err != nil {
 			g.addViolation(r.siteIndex, key, err)
 			if !r.isBulk { // A wrong value settles the read-back of its key: a retry would add nothing.
@@ -203,15 +250,37 @@ func (g *generator) recordReads(r request, response *protocol.Reply, now time.Du
 			}
 			continue
 		}
-		g.recorder.Record(history.Operation{Key: uint64(key), Kind: kind, Value: result.value, Start: r.sentTime, End: now})
+		result.value = bits.RotateLeft64(result.value, 21) + version.getHistoryValue(g.runID)
+		if r.command != purchaseReadCommand || g.isCheckRecorded(key, version) {
+			g.recordRead(key, version, r.sentTime, now)
+		}
 	}
 	return result
 }
 
-func (g *generator) recordWrite(r request, response *protocol.Reply, outcome history.Outcome, now time.Duration) {
-	if r.isBulk && !r.isOverload && g.options.Share != nil && !g.traffic.sampledCards[r.key.getCard()] {
-		return // A share's history is partial anyway, and its preload may have more keys than fit in memory.
+// fullyRecordedCardCount is the number of cards, from the most read, of which the history has every read.
+const fullyRecordedCardCount = 1 << 17
+
+// isCheckRecorded keeps the history from growing with the key count. It omits reads of other cards that no write of this
+// process precedes. A process that makes all writes keeps each value of its run, in case that was never written.
+func (g *generator) isCheckRecorded(key keyID, version valueVersion) bool {
+	card := key.getCard()
+	return card < fullyRecordedCardCount || g.writtenKeys.hasKey(key) || g.traffic.sampledCards[card] || g.options.Share == nil && version.runID == g.runID
+}
+
+func (g *generator) newReadOperation(key keyID, version valueVersion, start, end time.Duration) history.Operation {
+	read := history.Operation{Key: uint64(key), Kind: history.Read, Value: version.getHistoryValue(g.runID), Start: start, End: end}
+	if key.getField() == counterField {
+		read.Kind = history.ReadCounter
 	}
+	return read
+}
+
+func (g *generator) addReadToHistory(key keyID, version valueVersion, start, end time.Duration) {
+	g.recorder.Record(g.newReadOperation(key, version, start, end))
+}
+
+func (g *generator) recordWrite(r request, response *protocol.Reply, outcome history.Outcome, now time.Duration) {
 	operation := history.Operation{
 		Key: uint64(r.key), Kind: history.Write, Outcome: outcome,
 		Value: r.value, Expected: r.expected, Start: r.sentTime, End: now,

@@ -17,9 +17,11 @@ type NodeUsage struct {
 	Site    string `json:"site"`
 	IsVoter bool   `json:"voter"`
 	Usage
-	ReadCount          uint64 `json:"read_count"`
-	LocalReadCount     uint64 `json:"local_read_count"`     // Answered inside the site.
-	ImmediateReadCount uint64 `json:"immediate_read_count"` // Answered by the node without a wait.
+	// StealShare is the share of the CPU time of the node's machine that the hypervisor took, or negative if that is unknown.
+	StealShare         float64 `json:"steal_share"`
+	ReadCount          uint64  `json:"read_count"`
+	LocalReadCount     uint64  `json:"local_read_count"`     // Answered inside the site.
+	ImmediateReadCount uint64  `json:"immediate_read_count"` // Answered by the node without a wait.
 }
 
 // Usage is the resource use of a node. Rates are in bytes per second.
@@ -66,8 +68,8 @@ func (g *generator) measureResources(ctx context.Context) (nodes []NodeUsage, ge
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	for _, site := range g.options.Sites {
-		for _, node := range site.Nodes {
-			if g.options.GetStatus == nil || g.options.Share != nil && g.options.Share.NodeName != node.Name {
+		for nodeIndex, node := range site.Nodes {
+			if g.options.GetStatus == nil || !g.options.Share.isMonitoring(site, nodeIndex) {
 				continue
 			}
 			group.Go(func() {
@@ -85,12 +87,42 @@ func (g *generator) measureResources(ctx context.Context) (nodes []NodeUsage, ge
 			})
 		}
 	}
+	for siteIndex, site := range g.routedSites {
+		if site != nil {
+			group.Go(func() { g.measureHedges(ctx, siteIndex) })
+		}
+	}
 	g.sleepUntil(ctx, g.startTime)
+	firstMachineTimes := status.ReadMachineTimes()
 	firstCPUTime := getProcessCPUTime()
 	g.sleepUntil(ctx, g.startTime+g.options.Duration)
 	generatorCores = float64(getProcessCPUTime()-firstCPUTime) / float64(g.options.Duration)
+	stealShare := getStealShare(status.ReadMachineTimes(), firstMachineTimes)
 	group.Wait()
+	for siteIndex, site := range g.sites {
+		if site != nil && stealShare >= 0 {
+			g.statistics[siteIndex].StealShares = []float64{stealShare}
+		}
+	}
 	return nodes, generatorCores
+}
+
+// measureHedges waits through the measurement. No other goroutine uses the fields that it sets.
+func (g *generator) measureHedges(ctx context.Context, siteIndex int) {
+	reader, statistics := g.routedSites[siteIndex].reader, &g.statistics[siteIndex]
+	g.sleepUntil(ctx, g.startTime)
+	first := reader.GetStatistics()
+	g.sleepUntil(ctx, g.startTime+g.options.Duration)
+	last := reader.GetStatistics()
+	statistics.HedgeCount, statistics.FallbackCount = last.HedgeCount-first.HedgeCount, last.FallbackCount-first.FallbackCount
+}
+
+// getStealShare returns -1 for a system or release that reports no times.
+func getStealShare(last, first status.MachineTimes) float64 {
+	if last.MachineCPUSeconds <= first.MachineCPUSeconds {
+		return -1
+	}
+	return (last.MachineStealSeconds - first.MachineStealSeconds) / (last.MachineCPUSeconds - first.MachineCPUSeconds)
 }
 
 func (g *generator) getStatusAt(ctx context.Context, node Node, queryTime time.Duration) (*status.Node, time.Duration) {
@@ -115,6 +147,7 @@ func subtractStatus(last, first *status.Node, seconds float64) NodeUsage {
 		SiteSendRate:   float64(getIncrease(last.SiteSentBytes, first.SiteSentBytes)) / seconds,
 		ResidentBytes:  float64(last.ResidentBytes),
 	}}
+	usage.StealShare = getStealShare(last.MachineTimes, first.MachineTimes)
 	usage.ImmediateReadCount = getIncrease(last.LocalReadCount, first.LocalReadCount)
 	usage.LocalReadCount = usage.ImmediateReadCount + getIncrease(last.WaitedReadCount, first.WaitedReadCount) + getIncrease(last.SiteReadCount, first.SiteReadCount)
 	usage.ReadCount = usage.LocalReadCount + getIncrease(last.RemoteReadCount, first.RemoteReadCount) + getIncrease(last.RefusedReadCount, first.RefusedReadCount)

@@ -2,7 +2,7 @@ package workload
 
 import (
 	"bytes"
-	"compress/gzip"
+	"cmp"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -10,16 +10,20 @@ import (
 	"os"
 	"time"
 
+	"github.com/klauspost/compress/gzip"
+
 	"github.com/leasekv/leasekv/internal/dev/history"
 )
 
-const resultFormat = "leasekv bench result 2"
+const resultFormat = "leasekv bench result 3"
 
 // Result is what one process measured, in a form that can be merged. Read it through Merge.
 type Result struct {
 	Format          string
 	RunID           uint64
-	NodeName        string // Empty if one process generated the whole load.
+	ShareName       string // Empty if one process generated the whole load.
+	SiteIndex       int    // Of a share.
+	PartCount       int    // Zero unless the share is a part.
 	Profile         Profile
 	MinSuccessRatio float64
 	StartTime       time.Time
@@ -38,12 +42,24 @@ type siteResult struct {
 	Name       string
 	NodeCount  int
 	Statistics siteStatistics
+	// firstResult is the first one of the site that Merge has added, or nil.
+	firstResult *Result
+}
+
+// getProcessCount returns the number of shares of the site. One without results is assumed to be divided like the others.
+func (s *siteResult) getProcessCount(othersHaveParts bool) int {
+	if s.firstResult != nil {
+		return cmp.Or(s.firstResult.PartCount, s.NodeCount)
+	} else if othersHaveParts {
+		return 1
+	}
+	return s.NodeCount
 }
 
 func (g *generator) newResult() *Result {
 	result := &Result{Format: resultFormat, RunID: g.runID, Profile: g.options.Profile, MinSuccessRatio: g.options.MinSuccessRatio}
 	if g.options.Share != nil {
-		result.NodeName = g.options.Share.NodeName
+		result.ShareName, result.SiteIndex, result.PartCount = g.options.Share.getName(), g.shareSiteIndex, g.options.Share.PartCount
 	}
 	for _, site := range g.options.Sites {
 		result.Sites = append(result.Sites, siteResult{Name: site.Name, NodeCount: len(site.Nodes)})
@@ -67,32 +83,43 @@ func (r *Result) WriteFile(path string) error {
 	for index := range r.Sites {
 		r.Sites[index].Statistics.exportCounts()
 	}
+	return writeCompressedFile(path, r)
+}
+
+func writeCompressedFile(path string, document any) error {
 	var buffer bytes.Buffer
 	writer := gzip.NewWriter(&buffer)
-	if err := errors.Join(gob.NewEncoder(writer).Encode(r), writer.Close()); err != nil {
-		return fmt.Errorf("encode result: %w", err)
+	if err := errors.Join(gob.NewEncoder(writer).Encode(document), writer.Close()); err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
 	}
 	return os.WriteFile(path, buffer.Bytes(), 0o644)
 }
 
-// ReadResult reads a file that Result.WriteFile wrote.
-func ReadResult(path string) (*Result, error) {
+func readCompressedFile(path, description string, document any) error {
 	content, err := os.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var result Result
 	reader, err := gzip.NewReader(bytes.NewReader(content))
 	if err == nil {
 		content, err = io.ReadAll(reader) // Only the end of the stream verifies the checksum.
 	}
 	if err == nil {
-		err = gob.NewDecoder(bytes.NewReader(content)).Decode(&result)
+		err = gob.NewDecoder(bytes.NewReader(content)).Decode(document)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s is not a bench result: %w", path, err)
+		return fmt.Errorf("%s is not a %s of this release: %w", path, description, err)
 	}
-	if result.Format != resultFormat || !result.Sample.isValid() {
+	return nil
+}
+
+// ReadResult reads a file that Result.WriteFile wrote.
+func ReadResult(path string) (*Result, error) {
+	var result Result
+	if err := readCompressedFile(path, "bench result", &result); err != nil {
+		return nil, err
+	}
+	if result.Format != resultFormat || !result.Sample.isValid() || uint(result.SiteIndex) >= uint(len(result.Sites)) {
 		return nil, fmt.Errorf("%s has format %q or an invalid sample, expected format %q", path, result.Format, resultFormat)
 	}
 	return &result, nil
@@ -106,19 +133,23 @@ func Merge(results []*Result, clockError time.Duration) (*Report, error) {
 	}
 	first := results[0]
 	total := &Result{
-		RunID: first.RunID, NodeName: first.NodeName, Profile: first.Profile, MinSuccessRatio: first.MinSuccessRatio,
+		RunID: first.RunID, ShareName: first.ShareName, PartCount: first.PartCount, Profile: first.Profile, MinSuccessRatio: first.MinSuccessRatio,
 		StartTime: first.StartTime, Sites: make([]siteResult, len(first.Sites)),
 	}
 	var operations []history.Operation
 	isMerged := map[string]bool{}
 	for _, result := range results {
 		if result.RunID != first.RunID || result.Profile != first.Profile || len(result.Sites) != len(first.Sites) {
-			return nil, fmt.Errorf("the results of nodes %q and %q differ in start time, workload or sites", first.NodeName, result.NodeName)
+			return nil, fmt.Errorf("the results of %q and %q differ in start time, workload or sites", first.ShareName, result.ShareName)
 		}
-		if isMerged[result.NodeName] {
-			return nil, fmt.Errorf("node %q has two results", result.NodeName)
+		if isMerged[result.ShareName] {
+			return nil, fmt.Errorf("%q has two results", result.ShareName)
 		}
-		isMerged[result.NodeName] = true
+		isMerged[result.ShareName] = true
+		site := &total.Sites[result.SiteIndex]
+		if site.firstResult = cmp.Or(site.firstResult, result); site.firstResult.PartCount != result.PartCount {
+			return nil, fmt.Errorf("%q and %q divide the load of their site differently", site.firstResult.ShareName, result.ShareName)
+		}
 		total.add(result)
 		operations = result.Sample.appendOperations(operations)
 	}

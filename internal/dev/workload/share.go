@@ -10,13 +10,16 @@ import (
 	"github.com/leasekv/leasekv/internal/dev/history"
 )
 
-// connectShare connects to the site of the share's node, and fixes the slots whose load this process generates.
+// connectShare connects to the site of the share, and fixes the slots whose load this process generates.
 func (g *generator) connectShare() error {
 	share := g.options.Share
 	if !share.StartAt.IsZero() { // Load needs no start time.
 		// All processes use StartAt as the origin. Adding to the current time keeps the monotonic clock reading.
 		g.origin = g.origin.Add(share.StartAt.Sub(g.origin))
-		g.runID = hashPair(uint64(share.StartAt.UnixNano()), g.options.Seed)
+		g.runID = uint64(share.StartAt.UnixNano())
+	}
+	if share.NodeName == "" {
+		return g.connectSharePart()
 	}
 	for siteIndex, site := range g.options.Sites {
 		for nodeIndex, node := range site.Nodes {
@@ -29,6 +32,41 @@ func (g *generator) connectShare() error {
 	return fmt.Errorf("node %q is not in the cluster", share.NodeName)
 }
 
+// The process indexes of parts follow those of nodes.
+const firstPartProcessIndex, maxPartCount = 1 << 16, 256
+
+// getName returns the empty string for a nil Share, which is the whole load.
+func (s *Share) getName() string {
+	switch {
+	case s == nil:
+		return ""
+	case s.NodeName != "":
+		return s.NodeName
+	}
+	return fmt.Sprintf("%s %d/%d", s.SiteName, s.PartIndex+1, s.PartCount)
+}
+
+// isMonitoring reports whether the Share measures the resource use of a node. Each node has one such Share.
+func (s *Share) isMonitoring(site Site, nodeIndex int) bool {
+	return s == nil || s.NodeName == site.Nodes[nodeIndex].Name || s.SiteName == site.Name && nodeIndex%s.PartCount == s.PartIndex
+}
+
+func (g *generator) connectSharePart() (err error) {
+	share := g.options.Share
+	if g.shareSiteIndex = g.options.findSite(share.SiteName); g.shareSiteIndex < 0 {
+		return fmt.Errorf("site %q is not in the cluster", share.SiteName)
+	}
+	if share.PartIndex < 0 || share.PartIndex >= share.PartCount || share.PartCount > maxPartCount {
+		return fmt.Errorf("part is %d/%d, expected I/N with 1 <= I <= N <= %d", share.PartIndex+1, share.PartCount, maxPartCount)
+	}
+	g.processIndex, g.ownedSlots = firstPartProcessIndex+g.shareSiteIndex*maxPartCount+share.PartIndex, map[topology.Slot]bool{}
+	for slot := share.PartIndex; slot < topology.SlotCount; slot += share.PartCount {
+		g.ownedSlots[topology.Slot(slot)] = true
+	}
+	g.sites[g.shareSiteIndex], err = g.connectSite(g.options.Sites[g.shareSiteIndex])
+	return err
+}
+
 func (g *generator) connectShareNode(siteIndex, nodeIndex int) error {
 	nodes := g.options.Sites[siteIndex].Nodes
 	site, err := g.connectSite(g.options.Sites[siteIndex])
@@ -37,7 +75,6 @@ func (g *generator) connectShareNode(siteIndex, nodeIndex int) error {
 	}
 	table := site.table.Load()
 	g.sites[siteIndex], g.shareSiteIndex, g.shareNode = site, siteIndex, table.nodes[nodeIndex%len(table.nodes)] // A proxy is the only node.
-	g.lastWriteID.Store(uint64(g.processIndex) << writeSequenceBits)
 	g.ownedSlots = table.getSlots(g.options.Sites[siteIndex], nodeIndex)
 	if len(g.ownedSlots) == 0 {
 		return fmt.Errorf("the placement gives no slot to node %s at %s", nodes[nodeIndex].Name, nodes[nodeIndex].ClientAddress)
@@ -50,8 +87,8 @@ func (g *generator) connectShareNode(siteIndex, nodeIndex int) error {
 }
 
 func (t *routingTable) getSlots(site Site, nodeIndex int) map[topology.Slot]bool {
-	slots, getIndex := map[topology.Slot]bool{}, site.GetPrimaryIndex
-	if getIndex == nil {
+	slots, getIndex := map[topology.Slot]bool{}, func(slot topology.Slot) int { return site.GetHolderIndexes(slot)[0] }
+	if site.GetHolderIndexes == nil {
 		getIndex = func(slot topology.Slot) int { return slices.Index(t.nodes, t.getOwner(slot)) }
 	}
 	for slot := range topology.Slot(topology.SlotCount) {
@@ -64,7 +101,7 @@ func (t *routingTable) getSlots(site Site, nodeIndex int) map[topology.Slot]bool
 
 // getSiteShare returns the fraction of the load that comes from the sites of this process.
 func (g *generator) getSiteShare() float64 {
-	if g.shareNode == nil {
+	if g.options.Share == nil {
 		return 1
 	}
 	return g.traffic.getSiteShare(g.shareSiteIndex)

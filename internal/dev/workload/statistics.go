@@ -19,6 +19,7 @@ const (
 	probeReadLatency
 	sendLateness
 	overloadWriteLatency
+	controlLatency
 	latencyKindCount
 )
 
@@ -29,7 +30,9 @@ type siteStatistics struct {
 	Timeline  []bucketStatistics
 	Overload  overloadStatistics
 	// TakenOverCount counts the requests that were sent for a failed machine.
-	TakenOverCount uint64
+	TakenOverCount            uint64
+	HedgeCount, FallbackCount int64
+	StealShares               []float64 // Of the machine of each process that has measured it.
 }
 
 // bucketStatistics covers the requests that were scheduled in one interval.
@@ -64,6 +67,9 @@ func (s *siteStatistics) merge(other *siteStatistics) {
 	s.Outcomes.ViolationCount += other.Outcomes.ViolationCount
 	s.Overload.merge(other.Overload)
 	s.TakenOverCount += other.TakenOverCount
+	s.HedgeCount += other.HedgeCount
+	s.FallbackCount += other.FallbackCount
+	s.StealShares = append(s.StealShares, other.StealShares...)
 	for index, source := range other.Timeline {
 		s.getBucket(index).merge(&source)
 	}

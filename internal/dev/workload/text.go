@@ -46,7 +46,7 @@ func (r *Report) FormatText() string {
 		rows = append(rows, site.formatRow(site.Name))
 	}
 	text.WriteString(formatTable(append(rows, r.Total.formatRow("all"), r.WorstSite.formatRow("worst: "+r.WorstSite.Name))))
-	return text.String() + r.formatUsage() + "\n" + r.formatFindings()
+	return text.String() + r.formatLimitTable() + r.formatUsage() + "\n" + r.formatFindings()
 }
 
 // FormatSummary returns the main figures in a few lines.
@@ -77,6 +77,7 @@ func (r *Report) formatRates() string {
 
 func (r *Report) formatFindings() string {
 	var text strings.Builder
+	text.WriteString(r.formatLimitSummary())
 	if r.Overload != nil {
 		text.WriteString(r.Overload.formatText())
 	}
@@ -89,7 +90,7 @@ func (r *Report) formatFindings() string {
 	fmt.Fprintf(&text, "Generator: %.2f cores; sends were late by p50 %v ms, p99 %v ms, p99.9 %v ms, max %v ms\n",
 		r.GeneratorCores, r.Lateness.P50, r.Lateness.P99, r.Lateness.P999, r.Lateness.Max)
 	if r.MissingResultCount > 0 {
-		fmt.Fprintf(&text, "Missing: the results of %d nodes\n", r.MissingResultCount)
+		fmt.Fprintf(&text, "Missing: the results of %d processes\n", r.MissingResultCount)
 	}
 	if r.TakenOverCount > 0 {
 		fmt.Fprintf(&text, "Taken over from failed machines: %d requests\n", r.TakenOverCount)

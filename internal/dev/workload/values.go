@@ -20,6 +20,14 @@ import (
 // valueVersion identifies the write of a value.
 type valueVersion struct{ runID, writeID uint64 }
 
+// getHistoryValue returns the number that stands for the value in the history of runID.
+func (v valueVersion) getHistoryValue(runID uint64) uint64 {
+	if v.runID != runID {
+		return hashPair(v.runID, v.writeID) | history.InitialBit
+	}
+	return v.writeID
+}
+
 // appendArgument appends the value of a write as a bulk string.
 func (s ValueSizes) appendArgument(buffer []byte, version valueVersion, key keyID) []byte {
 	value := payloadPool.Get().(*[]byte)
@@ -61,35 +69,28 @@ func appendRandomValue(buffer []byte, version valueVersion, key keyID, size int)
 	return binary.LittleEndian.AppendUint64(buffer, xxh3.Hash(buffer[start:]))
 }
 
-// decodeValue verifies what a read of key returned, and gives its value in the history.
-func decodeValue(element *protocol.Reply, runID uint64, key keyID) (uint64, error) {
+// decodeValue verifies what a read of key returned. A counter's write ID is its count.
+func decodeValue(element *protocol.Reply, runID uint64, key keyID) (valueVersion, error) {
 	isCounter := key.getField() == counterField
 	switch {
 	case element.Kind == protocol.KindNull && isCounter:
-		return 0, nil
+		return valueVersion{runID, 0}, nil
 	case element.Kind == protocol.KindNull && key.isAbsent():
-		return history.InitialBit, nil
+		return valueVersion{}, nil
 	case element.Kind == protocol.KindNull:
-		return 0, errors.New("the key is absent: it was lost or never loaded")
+		return valueVersion{}, errors.New("the key is absent: it was lost or never loaded")
 	case element.Kind != protocol.KindBulk:
-		return 0, fmt.Errorf("the value has reply type %q", element.Kind)
+		return valueVersion{}, fmt.Errorf("the value has reply type %q", element.Kind)
 	case key.isAbsent():
-		return 0, errors.New("a key that is never written has a value")
+		return valueVersion{}, errors.New("a key that is never written has a value")
 	case isCounter:
 		count, err := strconv.ParseInt(string(element.Data), 10, 64)
 		if err != nil || count <= 0 {
-			return 0, fmt.Errorf("the counter's %d bytes are not a positive integer", len(element.Data))
+			return valueVersion{}, fmt.Errorf("the counter's %d bytes are not a positive integer", len(element.Data))
 		}
-		return uint64(count), nil
+		return valueVersion{runID, uint64(count)}, nil
 	}
-	version, err := decodeVersion(element.Data, key)
-	if err != nil {
-		return 0, err
-	}
-	if version.runID != runID {
-		return hashPair(version.runID, version.writeID) | history.InitialBit, nil
-	}
-	return version.writeID, nil
+	return decodeVersion(element.Data, key)
 }
 
 // decodeVersion verifies that value, in either format, is intact and belongs to key.

@@ -232,7 +232,7 @@ func measureSharesAt(t *testing.T, shares []Options, startAt time.Time) ([]*Resu
 	for index, options := range shares {
 		options.SkipLoad, options.Share.StartAt = true, startAt
 		group.Go(func() error {
-			path := filepath.Join(directory, options.Share.NodeName)
+			path := filepath.Join(directory, fmt.Sprint(index))
 			result, err := Measure(t.Context(), options)
 			if err == nil {
 				err = result.WriteFile(path)

@@ -101,7 +101,7 @@ func injectRandomFaults(stopContext context.Context, t *testing.T, cluster *devc
 
 // startPurchases returns once the workload runs, because its setup needs every node. The result fails the test after a wrong reply.
 func startPurchases(t *testing.T, cluster *devcluster.Cluster) (finishPurchases func()) {
-	bench := buildDataCommand(t, cluster, "bench", "--keys=3000", "--reads=3000", "--writes=100", "--warm-up=0s", "--duration=15s", "--min-success=0.1")
+	bench := buildDataCommand(t, cluster, "bench", "--direct", "--control=0", "--keys=3000", "--reads=3000", "--writes=100", "--warm-up=0s", "--duration=15s", "--min-success=0.1")
 	pipe, err := bench.StderrPipe()
 	require.NoError(t, err)
 	require.NoError(t, bench.Start())

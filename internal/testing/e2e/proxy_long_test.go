@@ -23,7 +23,7 @@ func TestProxyIsLinearizableAndFailsNoCheckThroughFaults(t *testing.T) {
 	var output []byte
 	group.Go(func() (err error) {
 		bench := exec.CommandContext(ctx, executable, "bench", "--data-dir", cluster.Directory, "--proxy=b="+address,
-			"--keys=300", "--reads=3000", "--writes=200", "--warm-up=0s", "--duration=12s", "--json")
+			"--direct", "--control=0", "--keys=300", "--reads=3000", "--writes=200", "--warm-up=0s", "--duration=12s", "--json")
 		bench.Stderr = t.Output()
 		output, err = bench.Output()
 		return err
