@@ -46,6 +46,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [Why nodes do not refuse clients with old slot maps](slot-map-assumptions.md)
 - [The proxy on package routing](proxy-routing.md)
 - [Hashes](hashes.md)
+- [Scripts: where they run, and how they are paced](scripts.md)
 - [The Lua interpreter](lua-interpreter.md)
 
 ## Recovery and membership

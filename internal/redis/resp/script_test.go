@@ -69,7 +69,9 @@ func TestScriptHasTheRightsOfItsUser(t *testing.T) {
 func TestLocalScriptsNeedClusterVersion9(t *testing.T) {
 	var isConfirmed atomic.Bool
 	site := startSite(t, Options{AreSettingsConfirmed: isConfirmed.Load})
-	site.cluster.ClusterVersion = topology.ClusterVersion9 - 1
+	site.servers[0].mutex.Lock() // The server takes it for each new connection.
+	site.cluster.ClusterVersion = topology.ClusterVersion8
+	site.servers[0].mutex.Unlock()
 	site.dialServer(t, 0).runScript("EVAL_RO return(1) 1 a => :1") // A node with an empty disk does not know the version yet.
 	isConfirmed.Store(true)
 	site.dialServer(t, 0).runScript(`
