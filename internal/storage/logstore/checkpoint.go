@@ -130,11 +130,8 @@ func (s *Store) writeCheckpoint(firstReplayedNumber uint64) error {
 		return err
 	}
 	// Otherwise the rename would free the previous checkpoint under the directory's lock, which a new segment needs.
-	previous, previousErr := s.fileSystem.OpenFile(path, 0)
-	if previousErr == nil {
-		defer previous.Close()
-	}
-	if err := disk.PublishFile(s.fileSystem, file, path+disk.TemporarySuffix, path); err != nil {
+	previous := s.holdIfLarge(checkpointName)
+	if err := s.queueReclaim(previous, disk.PublishFile(s.fileSystem, file, path+disk.TemporarySuffix, path)); err != nil {
 		return err
 	}
 	file.Advise(disk.Evict, 0, 0)
@@ -146,10 +143,7 @@ func (s *Store) writeCheckpoint(firstReplayedNumber uint64) error {
 	s.writeMutex.Unlock()
 	s.syncMutex.Unlock()
 	s.collectionSignal.notify()
-	if err := s.removeHints(0, func(number uint64) bool { return number < firstReplayedNumber }); err != nil || previousErr != nil {
-		return err
-	}
-	return s.truncateGradually(previous)
+	return s.removeHints(0, func(number uint64) bool { return number < firstReplayedNumber })
 }
 
 func (s *Store) writeRange(writer *pacedWriter, rangeID topology.RangeID) error {

@@ -36,18 +36,8 @@ func (s *Store) sampleFile(name string) (sample segmentSample) {
 
 func (s *Store) removeCheckpointCopy() error {
 	s.checkpointCopyBytes.Store(0)
-	path := s.getPath(checkpointCopyName)
-	file, err := s.fileSystem.OpenFile(path, 0)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer file.Close()
-	if err := disk.RemoveFile(s.fileSystem, path); err != nil {
-		return err
-	}
-	return s.truncateGradually(file)
+	held := s.holdIfLarge(checkpointCopyName)
+	return s.queueReclaim(held, disk.RemoveFile(s.fileSystem, s.getPath(checkpointCopyName)))
 }
 
 // copyCheckpointIfDue has the same caller as writeCheckpoint.

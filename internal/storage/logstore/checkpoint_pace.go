@@ -1,8 +1,6 @@
 package logstore
 
 import (
-	"time"
-
 	"github.com/leasekv/leasekv/internal/storage/disk"
 	"github.com/leasekv/leasekv/internal/storage/logstore/index"
 )
@@ -14,8 +12,6 @@ const (
 	minReplayedChangeCount = 4 << 20
 	// A checkpoint, and then its copy, each take 1/checkpointSpeedup of the interval, unless that needs less than a unit per idleStepInterval.
 	checkpointSpeedup = 8
-	// burstSegmentCount segments of the minimum size are written or freed without a pause. They are too small to delay reads.
-	burstSegmentCount = 8
 )
 
 // getCheckpointInterval returns the bytes of log between two checkpoints. It requires writeMutex.
@@ -55,7 +51,7 @@ func (s *Store) isCheckpointDue() bool {
 func (s *Store) newCheckpointWriter(file disk.File) pacedWriter {
 	initialRatio := -1.0
 	return pacedWriter{file: file, buffer: s.checkpointBuffer[:0], yielder: &s.checkpointYielder, isAhead: func(offset int64) bool {
-		if offset < burstSegmentCount*s.options.minSegmentBytes || !s.hasWorkers || s.availableBytes.Load() < s.options.DiskReserveBytes {
+		if offset < s.getBurstBytes() || !s.hasWorkers || s.availableBytes.Load() < s.options.DiskReserveBytes {
 			return false
 		}
 		s.writeMutex.Lock()
@@ -67,16 +63,4 @@ func (s *Store) newCheckpointWriter(file disk.File) pacedWriter {
 		return s.lastDamagedNumber < s.firstReplayedNumber && s.getGarbagePressure() <= 1 &&
 			float64(offset) > (ratio-initialRatio)*checkpointSpeedup*float64(s.getCheckpointBytes())
 	}}
-}
-
-// truncateGradually frees a file whose removal is durable. Freeing gigabytes at once delays every sync of the file system.
-func (s *Store) truncateGradually(removed disk.File) error {
-	size, err := removed.GetSize()
-	burstBytes := burstSegmentCount * s.options.minSegmentBytes
-	for size -= burstBytes; size > 0 && err == nil && !s.isClosing(); size -= burstBytes {
-		if err = removed.Truncate(size); s.hasWorkers {
-			time.Sleep(idleStepInterval)
-		}
-	}
-	return err
 }

@@ -50,7 +50,7 @@ func TestPowerLossAtEachStepOfCheckpointInParts(t *testing.T) {
 			storagetest.RequireEqual(t, "index", getRangeContents(store), expectedContents)
 			return store.Close()
 		}
-		require.NoError(t, errors.Join(h.store.writeCheckpoint(h.store.getActiveSegment().number), h.store.copyCheckpointIfDue()))
+		require.NoError(t, errors.Join(h.store.writeCheckpoint(h.store.getActiveSegment().number), h.store.copyCheckpointIfDue(), h.store.reclaimFiles()))
 	}
 	require.Greater(t, truncationCount, 10, "the previous checkpoint and its copy are freed in steps")
 }

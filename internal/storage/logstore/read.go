@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
@@ -68,8 +67,8 @@ func (s *Store) readCurrentRecord(rangeID topology.RangeID, key index.Fingerprin
 			return encoded, holder.getAddress(source.GetOffset()), s.readCachedWrite(rangeID, holder, source, encoded, write)
 		}
 		err := s.readWrite(rangeID, holder, source, encoded, write)
-		if errors.Is(err, fs.ErrClosed) && s.segmentTable[holder.segmentIndex].Load() != holder {
-			continue // Garbage collection has moved the record.
+		if err != nil && s.segmentTable[holder.segmentIndex].Load() != holder {
+			continue // Garbage collection has moved the record, and has closed or truncated the file.
 		}
 		if mode != blocksOnRepair && errors.Is(err, storage.ErrCorrupt) {
 			s.startRepair(indexKey{rangeID, key})

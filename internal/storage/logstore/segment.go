@@ -34,6 +34,8 @@ type segment struct {
 	writeback    writebackWindow // Guarded by Store.syncMutex, or by collector.mutex if isCold.
 	// referenceCount counts the store and its cursors. Get takes no reference, and retries if the file is closed.
 	referenceCount atomic.Int32
+	// reclaim, unless nil, follows the release of the last reference. The store sets it before it releases its own.
+	reclaim func() error
 }
 
 func (g *segment) getName() string {
@@ -58,6 +60,9 @@ func (g *segment) getAddress(offset int64) record.LogAddress {
 func (g *segment) releaseReference() error {
 	if g.referenceCount.Add(-1) > 0 {
 		return nil
+	}
+	if g.reclaim != nil {
+		return errors.Join(g.file.Close(), g.reclaim())
 	}
 	return g.file.Close()
 }
@@ -125,6 +130,11 @@ func (s *Store) deleteSegment(deleted *segment) error {
 	s.segmentTable[deleted.segmentIndex].CompareAndSwap(deleted, nil)
 	s.segmentBytes -= deleted.size
 	s.writeMutex.Unlock()
+	if held := s.holdIfLarge(deleted.getName()); held != nil {
+		err := disk.RemoveFile(s.fileSystem, s.getPath(deleted.getName()))
+		deleted.reclaim = func() error { return s.queueReclaim(held, err) }
+		return errors.Join(err, deleted.releaseReference())
+	}
 	// The later of the two frees the file, and a Get that is reading it would perform the close.
 	return errors.Join(deleted.releaseReference(), s.fileSystem.Remove(s.getPath(deleted.getName())))
 }

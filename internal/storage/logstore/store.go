@@ -146,14 +146,15 @@ type Store struct {
 	// purgeMutex is held from the record of a purge until the index reflects it.
 	purgeMutex        sync.Mutex
 	purgeYielder      yielder
+	reclaimer         reclaimer
 	collector         collector
 	repairs           repairState
 	backgroundRepairs backgroundRepairs
 	failures          chan error
 
-	writebackSignal, hintSignal, summarySignal, checkpointSignal, collectionSignal signal
-	closing                                                                        chan struct{}
-	workers                                                                        sync.WaitGroup
+	writebackSignal, hintSignal, summarySignal, checkpointSignal, collectionSignal, reclaimSignal signal
+	closing                                                                                       chan struct{}
+	workers                                                                                       sync.WaitGroup
 }
 
 // signal wakes one goroutine. Notifications are merged.
@@ -174,7 +175,7 @@ func Open(directory string, options Options) (*Store, error) {
 	s := &Store{
 		options: options, fileSystem: options.getFileSystem(), directory: directory, stagingFiles: map[topology.RangeID]*stagingFile{},
 		writebackSignal: make(signal, 1), hintSignal: make(signal, 1), checkpointSignal: make(signal, 1), collectionSignal: make(signal, 1),
-		summarySignal: make(signal, 1), closing: make(chan struct{}), cursorOpenTimes: map[*cursor]time.Time{},
+		summarySignal: make(signal, 1), reclaimSignal: make(signal, 1), closing: make(chan struct{}), cursorOpenTimes: map[*cursor]time.Time{},
 		repairs:  repairState{records: map[record.LogAddress]*replacement{}, fetchedBytes: semaphore.NewWeighted(maxFetchedBytes)},
 		failures: make(chan error, 1), backgroundRepairs: backgroundRepairs{semaphore: make(chan struct{}, maxConcurrentRepairCount)},
 	}
@@ -202,6 +203,7 @@ func Open(directory string, options Options) (*Store, error) {
 			return s.copyCheckpointIfDue()
 		})
 		s.startWorker("collect garbage", s.collectionSignal, s.collectGarbage)
+		s.startWorker("free removed files", s.reclaimSignal, s.reclaimFiles)
 		s.startWorker("populate cache", s.cache.GetGrowthSignal(), func() error { s.cache.PopulateRing(s.isClosing); return nil })
 		s.startWorker("purge tombstones", nil, func() error { return s.purgeOldTombstones(time.Now()) })
 	}
@@ -310,6 +312,9 @@ func (s *Store) closeFiles() (err error) {
 		err = errors.Join(err, opened.releaseReference())
 	}
 	for _, file := range s.stagingFiles {
+		err = errors.Join(err, file.Close())
+	}
+	for _, file := range s.reclaimer.files {
 		err = errors.Join(err, file.Close())
 	}
 	if s.syncMarkFile != nil {

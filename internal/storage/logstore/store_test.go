@@ -39,7 +39,7 @@ func finishCollection(t *testing.T, store *Store) {
 	for hasVictim := true; hasVictim; {
 		var err error
 		hasVictim, err = store.runCollectionStep()
-		require.NoError(t, err)
+		require.NoError(t, errors.Join(err, store.reclaimFiles()))
 	}
 }
 
