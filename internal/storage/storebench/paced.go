@@ -21,6 +21,8 @@ const (
 	minStartInterval = 100 * time.Microsecond
 	// evictionInterval is the time for which a segment may stay in the page cache with -evict.
 	evictionInterval = time.Second
+	// settlingDuration lets a virtual machine return the gigabytes of the first eviction to its host.
+	settlingDuration = 4 * time.Second
 )
 
 // getQuantile sorts durations.
@@ -95,6 +97,7 @@ func (b *benchmark) runPacedLoad() error {
 	group.SetLimit(1024)
 	if b.shouldEvict {
 		evictSegments(b.directory, 0)
+		time.Sleep(settlingDuration)
 		group.Go(func() error {
 			for end := time.Now().Add(b.pacedDuration); time.Now().Before(end); {
 				evictSegments(b.directory, evictionInterval)
@@ -115,6 +118,7 @@ func (b *benchmark) runPacedLoad() error {
 	for second := range slices.Chunk(latencies, b.checkRate) {
 		secondQuantiles = append(secondQuantiles, getQuantile(second, 990))
 	}
+	fmt.Println("paced: check p99 by second", secondQuantiles)
 	fmt.Printf("paced: check p99 of a second: median %v, worst %v; %.0f MB/s read\n",
 		getQuantile(secondQuantiles, 500), getQuantile(secondQuantiles, 1000), float64(used.readBytes)/1e6/used.wallTime.Seconds())
 	fmt.Printf("paced: check %s; %.2f cores, disk/live %.2f\n", formatQuantiles(latencies), used.cpuTime.Seconds()/used.wallTime.Seconds(), b.getDiskRatio())
