@@ -31,32 +31,29 @@ func (s *Store) countSealedBytes(firstNumber uint64) int64 {
 	return sealedBytes
 }
 
-// getReplayRatio is 1 when the log after the checkpoint calls for the next one. It requires writeMutex.
-func (s *Store) getReplayRatio() float64 {
-	sealedBytes := s.countSealedBytes(s.firstReplayedNumber)
-	if sealedBytes == 0 {
-		return 0
-	}
+// getReplayRatio is 1 when logBytes after the checkpoint, or their changes, call for the next one. It requires writeMutex.
+func (s *Store) getReplayRatio(logBytes int64) float64 {
 	maxChangeCount := max(s.entryCount/replayedChangeDivisor, minReplayedChangeCount)
-	return max(float64(sealedBytes)/float64(s.getCheckpointInterval()), float64(s.changeCount-s.checkpointChangeCount)/float64(maxChangeCount))
+	return max(float64(logBytes)/float64(s.getCheckpointInterval()), float64(s.changeCount-s.checkpointChangeCount)/float64(maxChangeCount))
 }
 
 func (s *Store) isCheckpointDue() bool {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	return s.getReplayRatio() >= 1 || s.lastDamagedNumber >= s.firstReplayedNumber
+	sealedBytes := s.countSealedBytes(s.firstReplayedNumber)
+	return sealedBytes > 0 && s.getReplayRatio(sealedBytes) >= 1 || s.lastDamagedNumber >= s.firstReplayedNumber
 }
 
 // newCheckpointWriter ties the rate of a checkpoint to that of the log, unless damage or a shortage of space waits for it.
 func (s *Store) newCheckpointWriter(file disk.File) pacedWriter {
 	initialRatio := -1.0
 	return pacedWriter{file: file, buffer: s.checkpointBuffer[:0], yielder: &s.checkpointYielder, isAhead: func(offset int64) bool {
-		if offset < s.getBurstBytes() || !s.hasWorkers || s.availableBytes.Load() < s.options.DiskReserveBytes {
+		if !s.hasWorkers || s.availableBytes.Load() < s.options.DiskReserveBytes {
 			return false
 		}
 		s.writeMutex.Lock()
 		defer s.writeMutex.Unlock()
-		ratio := s.getReplayRatio()
+		ratio := s.getReplayRatio(s.countSealedBytes(s.firstReplayedNumber) + s.getActiveSegment().size)
 		if initialRatio < 0 {
 			initialRatio = min(ratio, 1)
 		}

@@ -24,7 +24,7 @@ type removedFile struct {
 	size int64
 }
 
-// getBurstBytes returns a size that is too small to delay reads when it is written or freed at once.
+// getBurstBytes returns a size that is too small to delay reads when it is freed at once.
 func (s *Store) getBurstBytes() int64 { return 8 * s.options.minSegmentBytes }
 
 // holdIfLarge opens a file that is about to lose its name, so that its blocks stay allocated. It returns nil for a small or missing one.
