@@ -72,7 +72,7 @@ func runMode(ctx context.Context, o *options) error {
 	}
 	cards := make([]card, cardCount)
 	for index := range cards {
-		for _, field := range []string{"freeze", "limit", "revoked"} {
+		for _, field := range []string{"freeze", "limit", "token"} {
 			cards[index] = append(cards[index], fmt.Sprintf("{card:%d}:%s", index, field))
 		}
 	}

@@ -27,6 +27,7 @@ type options struct {
 	Addresses    []string      `required:"" help:"Connections use these in turn."`
 	Credentials  string        `required:"" help:"Directory that leasekv init has written."`
 	IsValkey     bool          `name:"valkey" help:"Omit AUTH."`
+	IsProxy      bool          `name:"proxy" help:"Omit TLS."`
 	CardCount    int           `default:"50000"`
 	ZipfExponent float64       `default:"0.99" help:"0 selects uniform keys."`
 	Rate         float64       `default:"12500" help:"Commands per second."`
@@ -73,7 +74,7 @@ func (g *generator) appendSet(buffer []byte, key string) []byte {
 }
 
 type connection struct {
-	*tls.Conn
+	net.Conn
 	socket *pollableSocket
 	reader protocol.Reader
 	reply  protocol.Reply
@@ -99,7 +100,9 @@ func (g *generator) openConnections(count int) ([]*connection, error) {
 		config.ServerName, _, _ = net.SplitHostPort(address) // Dial has parsed it.
 		config.DynamicRecordSizingDisabled = true
 		c := &connection{socket: &pollableSocket{TCPConn: transport.(*net.TCPConn)}}
-		c.Conn = tls.Client(c.socket, config)
+		if c.Conn = c.socket; !g.IsProxy {
+			c.Conn = tls.Client(c.socket, config)
+		}
 		c.reader.Source, connections[index] = c.Conn, c
 		if err := c.runPipeline(login, 1); err != nil {
 			return nil, err

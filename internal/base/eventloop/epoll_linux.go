@@ -56,7 +56,7 @@ func (e *epollSet) closeDescriptors() {
 
 // addDescriptor reports each change of the descriptor's readiness, until it is closed.
 func (e *epollSet) addDescriptor(descriptor int) error {
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(descriptor)}
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLPRI | unix.EPOLLET, Fd: int32(descriptor)}
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(e.descriptor, unix.EPOLL_CTL_ADD, descriptor, &event))
 }
 

@@ -196,6 +196,9 @@ func (p *Poller) queueEvents(events []unix.EpollEvent) {
 			continue
 		}
 		s := p.sockets[event.Fd]
+		if event.Events&^(unix.EPOLLIN|unix.EPOLLOUT) != 0 {
+			s.mayReadShort.Store(true)
+		}
 		if event.Events&^unix.EPOLLOUT != 0 {
 			p.queueHandler(s, now)
 		}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net"
 	"os"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -39,6 +41,10 @@ type Socket struct {
 	isOnLoop             bool
 	mayYield, hasYielded bool
 	reads, writes        readiness
+	// mayReadShort is set once an event has reported a FIN, an error or urgent data, before which a read stops.
+	mayReadShort atomic.Bool
+	// closeMutex keeps the descriptor open during SendBytes. Unlike a call of raw, it allocates nothing.
+	closeMutex sync.Mutex
 	// file keeps the descriptor open while a call uses it.
 	file                        *os.File
 	raw                         syscall.RawConn
@@ -155,7 +161,14 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 
 // Write implements net.Conn.
 func (s *Socket) Write(data []byte) (int, error) {
-	buffers := net.Buffers{data}
+	if err := s.writes.checkDeadline(); err != nil {
+		return 0, err
+	}
+	size := s.SendBytes(data)
+	if size == len(data) {
+		return size, nil
+	}
+	buffers := net.Buffers{data[size:]}
 	err := s.WriteBuffers(buffers)
 	return len(data) - len(buffers[0]), err
 }
@@ -197,7 +210,9 @@ func (s *Socket) Close() error {
 	if s.reads.isClosed.Swap(true) {
 		return net.ErrClosed
 	}
+	s.closeMutex.Lock()
 	s.writes.isClosed.Store(true)
+	s.closeMutex.Unlock()
 	s.reads.signalChange()
 	s.writes.signalChange()
 	s.poller.mutex.Lock()

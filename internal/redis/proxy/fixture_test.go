@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasekv/leasekv/internal/base/eventloop"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
@@ -267,6 +268,14 @@ func (c *testCluster) connectClient(commands ...string) *testClient {
 	client := &testClient{c.t, connection, newReplyReader(connection)}
 	client.sendCommands(commands...)
 	return client
+}
+
+// openSocket returns a socket for a session that the test does not serve.
+func (c *testCluster) openSocket() *eventloop.Socket {
+	socket, err := c.proxy.poller.AdoptConnection(c.connectClient().connection.(*net.TCPConn))
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = socket.Close() })
+	return socket
 }
 
 // connectBulkUser returns a client whose user has the bulk attribute.

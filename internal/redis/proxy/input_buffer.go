@@ -31,22 +31,14 @@ type inputBuffer struct {
 	chargedSize int
 }
 
-// readFrom appends to data. Without TLS, it holds no empty buffer while it waits.
+// readFrom appends to data.
 func (b *inputBuffer) readFrom(client net.Conn) (size int, err error) {
-	if socket, isPlain := client.(*rawSocket); isPlain {
-		size, err = socket.readInto(b.getFreeSpace, b.releaseIfEmpty)
-	} else {
-		size, err = client.Read(b.getFreeSpace())
-	}
-	b.data = b.data[:len(b.data)+size]
-	return size, err
-}
-
-func (b *inputBuffer) getFreeSpace() []byte {
 	if b.data == nil {
 		b.data = acquireBuffer()
 	}
-	return b.data[len(b.data):cap(b.data)]
+	size, err = client.Read(b.data[len(b.data):cap(b.data)])
+	b.data = b.data[:len(b.data)+size]
+	return size, err
 }
 
 func (b *inputBuffer) releaseIfEmpty() {

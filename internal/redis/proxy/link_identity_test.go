@@ -11,7 +11,7 @@ import (
 func TestLinkOfPreviousIdentityTakesNoRequest(t *testing.T) {
 	t.Parallel()
 	c := startProxy(t, withoutHedging)
-	s := newSession(c.proxy, c.connectClient().connection, 1)
+	s := newSession(c.proxy, c.openSocket(), 1)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	target := s.selectOrderedNode(0, nil)

@@ -20,7 +20,7 @@ func TestReleasedLinkIsReservedForTheOldestWaitingSession(t *testing.T) {
 	}
 	var later *testClient
 	func() {
-		oldest := newSession(c.proxy, c.connectClient().connection, 0)
+		oldest := newSession(c.proxy, c.openSocket(), 0)
 		oldest.mutex.Lock() // It cannot take the released link yet, as if its goroutine were not scheduled.
 		defer oldest.mutex.Unlock()
 		oldest.getLink(target)

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/eventloop"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/resp"
@@ -43,7 +44,8 @@ type Proxy struct {
 	options      Options
 	router       *routing.Router
 	reader       *routing.Reader
-	linkPools    sync.Map // From *routing.Node to *linkPool.
+	poller       *eventloop.Poller // Of the clients' sockets and the read links.
+	linkPools    sync.Map          // From *routing.Node to *linkPool.
 	memorySize   atomic.Int64
 	sessionCount atomic.Int32
 	scripts      command.ScriptRegistry
@@ -59,12 +61,26 @@ func New(options Options) (*Proxy, error) {
 	if err != nil {
 		return nil, err
 	}
-	reader, err := routing.NewReader(router)
-	if err != nil {
+	p := &Proxy{options: options, router: router, startedAt: time.Now()}
+	if p.poller, err = eventloop.NewPoller(); err != nil {
 		router.Close()
 		return nil, err
 	}
-	return &Proxy{options: options, router: router, reader: reader, startedAt: time.Now()}, nil
+	if p.reader, err = routing.NewReaderOnLoops(router, p.poller); err != nil {
+		p.poller.Close()
+		router.Close()
+		return nil, err
+	}
+	p.inputMonitor.AwaitReaders = p.poller.AwaitDispatch
+	return p, nil
+}
+
+func (p *Proxy) acceptSocket(listener net.Listener) (*eventloop.Socket, error) {
+	connection, err := listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return p.poller.AdoptConnection(connection.(*net.TCPConn))
 }
 
 func (p *Proxy) closeNodeConnections() {
@@ -77,6 +93,7 @@ func (p *Proxy) closeNodeConnections() {
 
 // Serve accepts clients from a TCP listener until ctx ends. It then closes listener, answers the commands that it has read, and returns nil.
 func (p *Proxy) Serve(ctx context.Context, listener net.Listener) error {
+	defer p.poller.Close()
 	defer p.closeNodeConnections()
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -85,7 +102,7 @@ func (p *Proxy) Serve(ctx context.Context, listener net.Listener) error {
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	group.Go(func() { p.inputMonitor.SampleSockets(ctx) })
 	for id := int64(1); ; id++ {
-		client, err := listener.Accept()
+		client, err := p.acceptSocket(listener)
 		switch {
 		case err == nil:
 			group.Go(func() {

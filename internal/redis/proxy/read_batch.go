@@ -91,9 +91,13 @@ func (b *readBatch) GetTransferTimeout() time.Duration {
 }
 
 // HandleReplies takes the mutex.
-func (b *readBatch) HandleReplies(replies [][]byte, err error) {
+func (b *readBatch) HandleReplies(replies [][]byte, err error, prepareToBlock func()) {
 	s := b.session
-	s.mutex.Lock()
+	// The replies may release all that the session holds, which must then be merged or copied.
+	if s.getMemorySize() > minSessionMemory || !s.mutex.TryLock() {
+		prepareToBlock()
+		s.mutex.Lock()
+	}
 	defer s.mutex.Unlock()
 	delete(s.slots, b.read.Slot)
 	// The only reply of the oldest call is sent or copied at once.

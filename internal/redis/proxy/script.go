@@ -10,6 +10,7 @@ import "github.com/leasekv/leasekv/internal/redis/command"
 func (s *session) resolveScript(spec *command.Spec, arguments [][]byte) (*command.Spec, error) {
 	isUnlocked := false
 	spec, _, err := s.proxy.scripts.ResolveScript(spec, arguments, func() {
+		s.socket.LeaveLoop()
 		s.sendOpenBatches()
 		s.mutex.Unlock() // The connections that all sessions share need it to deliver replies.
 		isUnlocked = true
@@ -29,6 +30,7 @@ func (s *session) handleScript(arguments [][]byte) error {
 	if !s.waitForSuccess(check) {
 		return nil
 	}
+	s.socket.LeaveLoop()
 	s.mutex.Unlock() // As in resolveScript.
 	reply, err := s.proxy.scripts.ExecuteSubcommand(nil, arguments)
 	s.mutex.Lock()

@@ -3,14 +3,17 @@ package proxy
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/eventloop"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
@@ -27,6 +30,12 @@ const (
 	authenticationTimeout   = 10 * time.Second
 	writeTimeout            = time.Minute
 	lingerTimeout           = 100 * time.Millisecond
+)
+
+// A call of handleInput leaves its event loop beyond these amounts of input, which take about 200 µs.
+const (
+	maxLoopInputSize     = readBufferSize / 2
+	maxLoopArgumentCount = 128
 )
 
 // maxRetainedCount is the largest capacity of a list or map that an idle session keeps.
@@ -46,9 +55,15 @@ type call struct {
 // session is a client's connection. Every method needs mutex, except those that say that they take it.
 type session struct {
 	proxy  *Proxy
-	client net.Conn
+	socket clientSocket
+	client net.Conn // socket, or TLS above it.
 	id     int64
 	output sender
+	// These fields belong to handleInput. waitStartedAt is the end of the last input's execution.
+	parser            protocol.Parser
+	input             inputBuffer
+	waitStartedAt     time.Time
+	loopArgumentCount int
 
 	mutex sync.Mutex
 	// progress wakes the goroutine that reads commands.
@@ -66,10 +81,11 @@ type session struct {
 	ordering
 }
 
-func newSession(p *Proxy, socket net.Conn, id int64) *session {
-	s := &session{proxy: p, id: id}
+func newSession(p *Proxy, socket *eventloop.Socket, id int64) *session {
+	s := &session{proxy: p, id: id, input: inputBuffer{proxy: p}}
 	s.arrivals = p.inputMonitor.TrackSocket(socket)
-	if s.client = wrapSocket(socket, s.arrivals); p.options.ListenerTLSConfig != nil {
+	s.socket = clientSocket{Socket: socket, arrivals: s.arrivals}
+	if s.client = &s.socket; p.options.ListenerTLSConfig != nil {
 		s.client = tls.Server(s.client, p.options.ListenerTLSConfig)
 	}
 	s.progress.L, s.abandonment = &s.mutex, resp.AbandonmentDetector{Socket: socket, Stalls: &p.inputMonitor.Stalls}
@@ -122,42 +138,83 @@ func (s *session) updateReadDeadline() {
 	_ = s.client.SetReadDeadline(deadline) // It fails only if the socket is closed.
 }
 
+// readCommands releases the mutex until the input ends.
 func (s *session) readCommands() {
-	var parser protocol.Parser
-	input := inputBuffer{proxy: s.proxy}
-	defer input.replaceData(nil)
-	for isBufferFull := false; !s.isClosing && !s.isInputStopped; {
-		isPipelining := len(s.calls.elements) > 1 || isBufferFull
-		if s.mutex.Unlock(); isPipelining {
-			runtime.Gosched() // Its reads may never block, and would delay the other sessions.
+	s.mutex.Unlock()
+	if encrypted, hasTLS := s.client.(*tls.Conn); !hasTLS || encrypted.Handshake() == nil {
+		s.socket.isPolled = true
+		s.socket.HandleInput(s.handleInput)
+		s.socket.isPolled = false
+	}
+	s.input.replaceData(nil)
+	s.mutex.Lock()
+	s.isClosing = true
+}
+
+// handleInput takes the mutex. It starts on an event loop, so socket.LeaveLoop must precede anything slow.
+func (s *session) handleInput(int, bool) (isFinished bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.loopArgumentCount = 0
+	for inputSize := len(s.input.data); !s.isClosing && !s.isInputStopped; {
+		size, err := s.readInput()
+		if errors.Is(err, syscall.EAGAIN) {
+			if err = nil; size == 0 {
+				s.input.releaseIfEmpty()
+				return false
+			}
 		}
-		startedAt := time.Now()
-		size, err := input.readFrom(s.client)
-		s.mutex.Lock()
-		isBufferFull = len(input.data) == cap(input.data)
-		if s.receivedAt.IsZero() {
-			s.abandonment.RecordRead(size, time.Time{})
+		if inputSize += size; inputSize > maxLoopInputSize {
+			s.socket.LeaveLoop()
+		}
+		s.consumeInput(size)
+		s.isClosing = s.isClosing || err != nil
+	}
+	return true
+}
+
+// readInput releases the mutex meanwhile.
+func (s *session) readInput() (size int, err error) {
+	// A TLS read may write, and then waits for the sender. Only this goroutine can give an idle session output.
+	if s.proxy.options.ListenerTLSConfig != nil {
+		if len(s.calls.elements) == 0 && s.unsentSize == 0 {
+			s.socket.isHandlerOnlyWriter = true
+			defer func() { s.socket.isHandlerOnlyWriter = false }()
 		} else {
-			s.abandonment.RecordRead(size, startedAt)
-		}
-		s.startInput(time.Since(startedAt), isBufferFull)
-		unparsed := s.executeCommands(&parser, input.data)
-		s.sendOpenBatches()
-		s.isClosing, s.mayHaveBacklog = s.isClosing || err != nil, s.mayHaveBacklog || len(unparsed) > 0
-		if cap(parser.Arguments) > maxRetainedCount {
-			parser.Arguments = nil
-		}
-		clear(parser.Arguments[:cap(parser.Arguments)]) // They would retain a former buffer.
-		if len(unparsed) >= readBufferSize && s.needsAuthentication() {
-			err = protocol.NewLimitError("Protocol error: unauthenticated request size", len(unparsed)+1, readBufferSize)
-		} else {
-			err = input.retainUnparsed(unparsed)
-		}
-		if err != nil {
-			s.answerWithError(err)
-			return
+			s.socket.LeaveLoop()
 		}
 	}
+	isPipelining := len(s.calls.elements) > 1 || s.loopArgumentCount > maxLoopArgumentCount
+	s.mutex.Unlock()
+	defer s.mutex.Lock()
+	if isPipelining && !s.socket.IsOnLoop() {
+		runtime.Gosched() // Its input may never end, and would delay the other sessions.
+	}
+	return s.input.readFrom(s.client)
+}
+
+// consumeInput follows a read of size bytes.
+func (s *session) consumeInput(size int) {
+	s.abandonment.RecordRead(size, s.waitStartedAt)
+	s.startInput(time.Since(s.waitStartedAt), len(s.input.data) == cap(s.input.data))
+	unparsed := s.executeCommands(&s.parser, s.input.data)
+	s.sendOpenBatches()
+	s.mayHaveBacklog = s.mayHaveBacklog || len(unparsed) > 0
+	if cap(s.parser.Arguments) > maxRetainedCount {
+		s.parser.Arguments = nil
+	}
+	clear(s.parser.Arguments[:cap(s.parser.Arguments)]) // They would retain a former buffer.
+	var err error
+	if len(unparsed) >= readBufferSize && s.needsAuthentication() {
+		err = protocol.NewLimitError("Protocol error: unauthenticated request size", len(unparsed)+1, readBufferSize)
+	} else {
+		err = s.input.retainUnparsed(unparsed)
+	}
+	if err != nil {
+		s.answerWithError(err)
+		s.isClosing = true
+	}
+	s.waitStartedAt = time.Now()
 }
 
 func (s *session) executeCommands(parser *protocol.Parser, input []byte) (unparsed []byte) {
@@ -178,6 +235,9 @@ func (s *session) executeCommands(parser *protocol.Parser, input []byte) (unpars
 			}) {
 				s.receivedAt = time.Now()
 			}
+			if s.loopArgumentCount += len(arguments); s.loopArgumentCount > maxLoopArgumentCount {
+				s.socket.LeaveLoop()
+			}
 			s.executeCommand(arguments)
 		}
 	}
@@ -192,6 +252,7 @@ func (s *session) hasWaitedBeyondTimeout() bool {
 // pauseInput stops reading commands for duration.
 func (s *session) pauseInput(duration time.Duration) {
 	s.mayHaveBacklog = true
+	s.socket.LeaveLoop()
 	s.sendOpenBatches()
 	s.mutex.Unlock()
 	defer s.mutex.Lock()
@@ -204,6 +265,7 @@ func (s *session) waitUntil(condition func() bool) (hasWaited bool) {
 		if s.mayHaveBacklog = true; len(s.openBatches) > 0 {
 			s.sendOpenBatches()
 		} else {
+			s.socket.LeaveLoop()
 			s.progress.Wait()
 		}
 		if s.isBulkMode() && s.hasWaitedBeyondTimeout() && condition() {
@@ -291,12 +353,11 @@ func (s *session) answerRequest(r request, reply []byte) {
 
 // sendDirectly saves the wake-up of the sender's goroutine where it can. A write with TLS could block.
 func (s *session) sendDirectly(reply []byte) (unsent []byte) {
-	socket, isPlain := s.client.(*rawSocket)
-	if !isPlain || s.unsentSize > 0 || len(reply) == 0 || len(reply) > readBufferSize {
+	if s.proxy.options.ListenerTLSConfig != nil || s.unsentSize > 0 || len(reply) == 0 || len(reply) > readBufferSize {
 		return reply
 	}
 	defer s.abandonment.RecordReply()
-	return socket.writeWithoutBlocking(reply)
+	return reply[s.socket.SendBytes(reply):]
 }
 
 // writeReplies takes the mutex.

@@ -2,81 +2,48 @@ package proxy
 
 import (
 	"errors"
-	"io"
-	"net"
 	"syscall"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/eventloop"
 	"github.com/leasekv/leasekv/internal/redis/resp"
 )
 
-// rawSocket makes its own system calls, and reports those that read to arrivals.
-type rawSocket struct {
-	*net.TCPConn
-	raw      syscall.RawConn
+// clientSocket is a client's connection below TLS. It reports its reads to arrivals.
+type clientSocket struct {
+	*eventloop.Socket
 	arrivals *resp.ArrivalTracker
+	// isPolled is set during HandleInput. Read then returns syscall.EAGAIN instead of blocking, after which crypto/tls can resume.
+	isPolled, isDrained bool
+	readStartedAt       time.Time
+	// isHandlerOnlyWriter is set during a TLS read on a loop, in which crypto/tls may answer a key update or a bad record.
+	isHandlerOnlyWriter bool
 }
 
-func wrapSocket(connection net.Conn, arrivals *resp.ArrivalTracker) *rawSocket {
-	socket := connection.(*net.TCPConn)
-	raw, _ := socket.SyscallConn() // It fails only for a nil connection.
-	return &rawSocket{socket, raw, arrivals}
-}
-
-func (s *rawSocket) Read(buffer []byte) (size int, err error) {
-	if len(buffer) == 0 {
-		return 0, nil
+func (s *clientSocket) Read(buffer []byte) (size int, err error) {
+	if !s.isPolled {
+		s.arrivals.StartWait(time.Now()) // No command precedes the end of the TLS handshake.
+		size, err = s.Socket.Read(buffer)
+		s.arrivals.RecordRead(size, time.Now())
+		return size, err
 	}
-	return s.readInto(func() []byte { return buffer }, func() {})
-}
-
-// readInto calls getBuffer before each system call, and prepareWait before each wait for input.
-func (s *rawSocket) readInto(getBuffer func() []byte, prepareWait func()) (size int, err error) {
-	if pollError := s.raw.Read(func(descriptor uintptr) (isDone bool) {
-		if size, err = s.receiveAndTrack(descriptor, getBuffer()); !errors.Is(err, syscall.EAGAIN) {
-			return true
+	for !s.isDrained || !s.arrivals.StartWait(s.readStartedAt) {
+		s.readStartedAt = time.Now()
+		if size, s.isDrained, err = s.ReceiveBytes(buffer); size > 0 {
+			s.arrivals.RecordRead(size, s.readStartedAt)
 		}
-		prepareWait()
-		return false
-	}); pollError != nil {
-		return 0, pollError
-	}
-	if size == 0 && err == nil {
-		return 0, io.EOF
-	}
-	return size, err
-}
-
-func (s *rawSocket) receiveAndTrack(descriptor uintptr, buffer []byte) (int, error) {
-	for {
-		startedAt := time.Now()
-		size, err := receiveBytes(descriptor, buffer)
-		if size > 0 {
-			s.arrivals.RecordRead(size, startedAt)
-		}
-		if !errors.Is(err, syscall.EAGAIN) || s.arrivals.StartWait(startedAt) {
+		if !errors.Is(err, syscall.EAGAIN) {
 			return size, err
 		}
+		s.isDrained = true
 	}
+	s.isDrained = false
+	return 0, syscall.EAGAIN
 }
 
-func (s *rawSocket) Write(data []byte) (sentSize int, err error) {
-	for size := 0; sentSize < len(data) && err == nil; sentSize += size {
-		if pollError := s.raw.Write(func(descriptor uintptr) (isDone bool) {
-			size, err = sendBytes(descriptor, data[sentSize:])
-			return !errors.Is(err, syscall.EAGAIN)
-		}); pollError != nil {
-			return sentSize, pollError
-		}
+func (s *clientSocket) Write(data []byte) (int, error) {
+	if s.isHandlerOnlyWriter {
+		s.LeaveLoop()
 	}
-	return sentSize, err
-}
-
-// writeWithoutBlocking returns the bytes that it has not sent. It leaves an error for the next Write to report.
-func (s *rawSocket) writeWithoutBlocking(data []byte) (unsent []byte) {
-	_ = s.raw.Control(func(descriptor uintptr) {
-		size, _ := sendBytes(descriptor, data)
-		data = data[size:]
-	})
-	return data
+	return s.Socket.Write(data)
 }

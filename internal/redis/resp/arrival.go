@@ -23,8 +23,8 @@ const (
 // InputMonitor samples the sockets of one process for their ArrivalTrackers. Its methods are safe for concurrent use.
 type InputMonitor struct {
 	Stalls StallMonitor
-	// awaitReaders, if not nil, returns once the readers that have input have started.
-	awaitReaders func()
+	// AwaitReaders, if not nil, returns once the readers that have input have started.
+	AwaitReaders func()
 
 	trackers sync.Map // The keys have the type *ArrivalTracker.
 	// sampledAt is the start of the last complete round of samples, or nil before the first.
@@ -35,8 +35,8 @@ type InputMonitor struct {
 func (m *InputMonitor) SampleSockets(ctx context.Context) {
 	for ticks := time.Tick(sampleInterval); ctx.Err() == nil; {
 		runtime.Gosched() // The monitor must be as late as the readers in the run queue.
-		if m.awaitReaders != nil {
-			m.awaitReaders()
+		if m.AwaitReaders != nil {
+			m.AwaitReaders()
 		}
 		m.Stalls.recordHeartbeat()
 		m.runSampleRound()

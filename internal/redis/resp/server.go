@@ -169,7 +169,7 @@ func NewServer(backend Backend, options Options) (*Server, error) {
 		handshakes:   newHandshakeLimiter(),
 		longScripts:  semaphore.NewWeighted(1),
 		poller:       poller,
-		inputMonitor: InputMonitor{awaitReaders: poller.AwaitDispatch},
+		inputMonitor: InputMonitor{AwaitReaders: poller.AwaitDispatch},
 		backend:      backend,
 		options:      options,
 		startTime:    time.Now(),

@@ -9,6 +9,7 @@ import (
 	"net"
 	"strings"
 
+	"github.com/leasekv/leasekv/internal/base/eventloop"
 	"github.com/leasekv/leasekv/internal/base/revocation"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
@@ -51,6 +52,15 @@ type connection struct {
 	hasClock bool
 }
 
+func newConnection(socket net.Conn, poller *eventloop.Poller) (*connection, error) {
+	if poller == nil {
+		return &connection{Conn: wrapSocket(socket), socket: socket}, nil
+	}
+	adopted, err := poller.AdoptConnection(socket.(*net.TCPConn))
+	socket = &loopSocket{Socket: adopted}
+	return &connection{Conn: socket, socket: socket}, err
+}
+
 // closeSocket never blocks, unlike the Close of a TLS connection.
 func (c *connection) closeSocket() {
 	if c != nil {
@@ -58,14 +68,18 @@ func (c *connection) closeSocket() {
 	}
 }
 
-func (r *Router) dialNode(ctx context.Context, key poolKey) (*connection, error) {
+// dialNode returns a connection whose socket is a loopSocket, unless poller is nil.
+func (r *Router) dialNode(ctx context.Context, key poolKey, poller *eventloop.Poller) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout+protocol.AnswerTimeout)
 	defer cancel()
 	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", key.node.address)
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{Conn: wrapSocket(socket), socket: socket}
+	c, err := newConnection(socket, poller)
+	if err != nil {
+		return nil, err
+	}
 	stop := context.AfterFunc(ctx, c.closeSocket)
 	if r.options.GetTLSConfig != nil {
 		err = c.startTLS(r.options.GetTLSConfig, key.node.address)
@@ -87,8 +101,8 @@ func (r *Router) dialNode(ctx context.Context, key poolKey) (*connection, error)
 }
 
 // dialForRequests also offers an accepted identity to the probes.
-func (r *Router) dialForRequests(ctx context.Context, key poolKey) (*connection, error) {
-	c, err := r.dialNode(ctx, key)
+func (r *Router) dialForRequests(ctx context.Context, key poolKey, poller *eventloop.Poller) (*connection, error) {
+	c, err := r.dialNode(ctx, key, poller)
 	if err == nil {
 		r.identities.addIdentity(key.identity)
 	}

@@ -109,7 +109,7 @@ func (r *Router) probeNode(n *Node) {
 func (p *nodeProbe) queryRoutes(r *Router, n *Node) (routes slotmap.Routes, roundTrip time.Duration, err error) {
 	if p.connection == nil {
 		p.identity = r.getProbeIdentity(n)
-		if p.connection, err = r.dialNode(r.ctx, poolKey{p.identity, n}); err != nil {
+		if p.connection, err = r.dialNode(r.ctx, poolKey{p.identity, n}, nil); err != nil {
 			return routes, 0, err
 		}
 		p.stopClosing = context.AfterFunc(r.ctx, p.connection.closeSocket)

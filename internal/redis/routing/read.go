@@ -206,9 +206,9 @@ func (r *Reader) finishRead(read *Read, replies [][]byte, err error) {
 	r.finishedReads = append(r.finishedReads, read)
 }
 
-func (read *Read) deliverResult() {
+func (read *Read) deliverResult(prepareToBlock func()) {
 	if read.Relay != nil {
-		read.Relay.HandleReplies(read.replies, read.err)
+		read.Relay.HandleReplies(read.replies, read.err, prepareToBlock)
 		return
 	}
 	var replies []byte

@@ -18,6 +18,12 @@ type readLink struct {
 	pool       *readPool
 	connection *connection
 
+	// These fields belong to receiveReplies. isInAttempt is set from the reply to CLIENT CLOCK until the attempt's last reply.
+	isInAttempt  bool
+	clockReply   protocol.Reply
+	clockRefusal []byte
+	leaveLoop    func()
+
 	// The mutex of the Reader guards these fields.
 	attempts       []readAttempt
 	unansweredSize int
@@ -74,38 +80,48 @@ func (l *readLink) flushOutput(isBlockingAllowed bool) {
 	l.isFlushing = false
 }
 
+// receiveReplies can be called again after a temporary error of the socket.
 func (l *readLink) receiveReplies() error {
-	var clockReply protocol.Reply
-	for isAttemptStart := true; ; {
-		var refusal []byte
-		if isAttemptStart && l.connection.hasClock {
-			if err := l.connection.reader.ReadReply(&clockReply); err != nil {
+	for {
+		if !l.isInAttempt && l.connection.hasClock {
+			if err := l.receiveClockReply(); err != nil {
 				return err
-			}
-			if clockReply.HasErrorCode("NOAUTH") { // The user or password has been removed.
-				return rejectionError{protocol.Error(clockReply.Data)}
-			}
-			if !l.pool.node.clock.RecordReply(&clockReply, readClock()) { // Without the bound, the replies could be stale.
-				refusal = slices.Concat([]byte("-"), clockReply.Data)
 			}
 		}
 		reply, err := l.connection.reader.ReadBorrowedReply()
 		if err != nil {
 			return err
 		}
+		refusal := l.clockRefusal
 		if refusal == nil && protocol.ClassifyReply(reply).IsTransient() {
 			refusal = protocol.RetainReply(reply)
 		}
-		if isAttemptStart, err = l.addReply(reply, refusal); err != nil {
+		isAttemptEnd, err := l.addReply(reply, refusal)
+		if err != nil {
 			return err
 		}
+		l.isInAttempt, l.clockRefusal = !isAttemptEnd, nil
 	}
+}
+
+func (l *readLink) receiveClockReply() error {
+	if err := l.connection.reader.ReadReply(&l.clockReply); err != nil {
+		return err
+	}
+	if l.clockReply.HasErrorCode("NOAUTH") { // The user or password has been removed.
+		return rejectionError{protocol.Error(l.clockReply.Data)}
+	}
+	if !l.pool.node.clock.RecordReply(&l.clockReply, readClock()) { // Without the bound, the replies could be stale.
+		l.clockRefusal = slices.Concat([]byte("-"), l.clockReply.Data)
+	}
+	l.isInAttempt = true
+	return nil
 }
 
 func (l *readLink) addReply(reply, refusal []byte) (isAttemptEnd bool, _ error) {
 	r, now := l.pool.reader, readClock()
 	r.mutex.Lock()
-	defer r.releaseMutex()
+	defer r.releaseMutexOnLoop(l.leaveLoop)
 	if len(l.attempts) == 0 {
 		return false, errUnexpectedReply
 	}

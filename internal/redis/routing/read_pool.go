@@ -125,8 +125,8 @@ func (p *readPool) delayDial() {
 func (p *readPool) runLink() {
 	r := p.reader
 	p.delayDial()
-	c, err := r.router.dialForRequests(r.ctx, p.poolKey)
-	l := &readLink{pool: p, connection: c, progressAt: readClock()}
+	c, err := r.router.dialForRequests(r.ctx, p.poolKey, r.poller)
+	l := &readLink{pool: p, connection: c, progressAt: readClock(), leaveLoop: func() {}}
 	r.mutex.Lock()
 	defer r.releaseMutex()
 	if p.dialCount--; err != nil {
@@ -138,7 +138,12 @@ func (p *readPool) runLink() {
 	p.dialIfNeeded(readClock())
 	r.releaseMutex()
 	stop := context.AfterFunc(r.ctx, c.closeSocket)
-	err = l.receiveReplies()
+	if socket, isOnLoops := c.socket.(*loopSocket); isOnLoops {
+		l.leaveLoop = socket.LeaveLoop
+		err = socket.pollInput(l.receiveReplies)
+	} else {
+		err = l.receiveReplies()
+	}
 	stop()
 	r.mutex.Lock()
 	p.removeLink(l, err, readClock())

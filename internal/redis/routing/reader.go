@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/leasekv/leasekv/internal/base/eventloop"
 	"github.com/leasekv/leasekv/internal/base/timer"
 )
 
@@ -19,6 +20,8 @@ type Reader struct {
 	goroutines sync.WaitGroup
 	// timer replaces time.Timer, which an idle runtime rounds up to a millisecond.
 	timer *timer.Timer
+	// poller is nil if each link has a goroutine in the runtime's poller.
+	poller *eventloop.Poller
 
 	// mutex also guards the state of each Read, readPool and readLink. releaseMutex unlocks it.
 	mutex      sync.Mutex
@@ -43,12 +46,16 @@ type ReadStatistics struct {
 }
 
 // NewReader returns a Reader, which the caller must close.
-func NewReader(router *Router) (*Reader, error) {
+func NewReader(router *Router) (*Reader, error) { return NewReaderOnLoops(router, nil) }
+
+// NewReaderOnLoops returns a Reader that receives replies on the loops of poller, for reads with a Relay. The caller
+// must close it before poller.
+func NewReaderOnLoops(router *Router, poller *eventloop.Poller) (*Reader, error) {
 	expiryTimer, err := timer.New()
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{router: router, timer: expiryTimer, pools: make(map[poolKey]*readPool)}
+	r := &Reader{router: router, timer: expiryTimer, poller: poller, pools: make(map[poolKey]*readPool)}
 	r.ctx, r.cancel = context.WithCancel(router.ctx)
 	r.goroutines.Go(func() { r.timer.RunUntilStopped(r.checkDueReads) })
 	r.goroutines.Go(r.maintainPools)
@@ -138,7 +145,9 @@ func (r *Reader) checkDueReads() {
 const timerSlack = minHedgeDelay / 3
 
 // releaseMutex does the work that must not hold the mutex.
-func (r *Reader) releaseMutex() {
+func (r *Reader) releaseMutex() { r.releaseMutexOnLoop(func() {}) }
+
+func (r *Reader) releaseMutexOnLoop(leaveLoop func()) {
 	if len(r.reads) > 0 {
 		if dueAt := r.reads[0].checkAt; dueAt < r.timerDueAt || dueAt > r.timerDueAt+timerSlack {
 			r.timerDueAt = dueAt
@@ -154,7 +163,7 @@ func (r *Reader) releaseMutex() {
 		l.flushOutput(false)
 	}
 	for _, read := range reads {
-		read.deliverResult()
+		read.deliverResult(leaveLoop)
 	}
 }
 

@@ -23,8 +23,8 @@ type Relay interface {
 	// GetTransferTimeout returns how long the Read outlasts a large reply on its link, even beyond its Deadline.
 	GetTransferTimeout() time.Duration
 	// HandleReplies replaces Read.HandleResult. It takes over the reservations of replies. The reply to the last
-	// command outlasts the call only through protocol.RetainReply.
-	HandleReplies(replies [][]byte, err error)
+	// command outlasts the call only through protocol.RetainReply. prepareToBlock must precede anything slow.
+	HandleReplies(replies [][]byte, err error, prepareToBlock func())
 }
 
 // SelectOrderedNode returns the best node for slot that is not in tried, or nil. A late read does not change the result.
@@ -34,7 +34,7 @@ func (r *Router) SelectOrderedNode(slot topology.Slot, tried []*Node) *Node {
 
 // DialNode returns a connection that has logged in. The caller must close it.
 func (r *Router) DialNode(ctx context.Context, target *Node, identity Identity) (net.Conn, error) {
-	c, err := r.dialForRequests(ctx, poolKey{identity, target})
+	c, err := r.dialForRequests(ctx, poolKey{identity, target}, nil)
 	if err != nil {
 		return nil, err
 	}

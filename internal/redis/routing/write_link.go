@@ -45,7 +45,7 @@ func (l *writeLink) wakeSender() {
 }
 
 func (l *writeLink) runConnection() error {
-	c, err := l.writer.router.dialNode(l.ctx, l.poolKey)
+	c, err := l.writer.router.dialNode(l.ctx, l.poolKey, nil)
 	if err != nil {
 		if !IsRejection(err) && l.ctx.Err() == nil {
 			l.node.SetFailure(err)
