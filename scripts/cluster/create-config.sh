@@ -2,7 +2,8 @@
 # Usage: create-config.sh CLUSTER_DIRECTORY TOPOLOGY_FILE HOSTS_FILE [INIT_FLAG...]
 # Run once. Divides the hosts, one per line, among the sites of the topology, voter sites first, and writes
 # the configuration and the credentials. Copy CLUSTER_DIRECTORY to every host. Each voter site gets HOSTS_PER_VOTER_SITE
-# hosts if that variable is set, and the other sites share the rest equally.
+# hosts if that variable is set, and the other sites share the rest equally. A host that is listed several times gets
+# several nodes. With GENERATORS_PER_SITE, that many of the last hosts for each site get no node, and generate its load.
 source "$(dirname "$0")/common.sh"
 require_arguments 3 "$@"
 directory=$1 topology=$2
@@ -10,6 +11,12 @@ hosts=$(read_lines "$3")
 
 mkdir "$directory"
 cp "$topology" "$directory/topology.json"
+if ((${GENERATORS_PER_SITE:-0} > 0)); then
+  sites=$(jq --raw-output --argjson count "$GENERATORS_PER_SITE" '.sites | sort_by(.voter | not)[] | .name + (range($count) | "")' "$topology")
+  generator_count=$(wc -l <<<"$sites")
+  paste -d ' ' <(tail -n "$generator_count" <<<"$hosts") - <<<"$sites" >"$directory/generators.txt"
+  hosts=$(head -n "-$generator_count" <<<"$hosts")
+fi
 jq --raw-output --arg hosts "$hosts" --argjson voter_size "${HOSTS_PER_VOTER_SITE:-null}" '
   ($hosts | [splits("\n") | select(. != "")]) as $hosts | (.sites | sort_by(.voter | not)) as $sites
   | ($sites | map(select(.voter and $voter_size)) | length) as $fixed_count

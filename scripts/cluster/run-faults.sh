@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: run-faults.sh CLUSTER_DIRECTORY HOST STATE_DIRECTORY START_EPOCH SCHEDULE_FILE
-# Run on every host, after start-bench.sh and with its START_EPOCH. Each host performs its own part of the schedule,
+# Run for every node, after start-bench.sh and with its START_EPOCH. Each host performs its own part of the schedule,
 # by its own clock. A line is START END ACTION TARGET, in seconds of the measurement, without overlaps:
 #   pause NODE      stops the node and its load generator from START to END
 #   crash NODE      kills both at START
@@ -18,7 +18,8 @@ sleep_until() {
 }
 
 signal_processes() {
-  kill "-$1" "$(<"$state/node.pid")" "$(<"$state/bench.pid")"
+  kill "-$1" "$(<"$state/node.pid")"
+  [[ ! -e $state/bench.pid ]] || kill "-$1" "$(<"$state/bench.pid")"
 }
 
 # A node that is down at that moment must not end the schedule.

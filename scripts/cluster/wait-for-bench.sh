@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: wait-for-bench.sh STATE_DIRECTORY RESULT_FILE
-# Run on every host. Returns when its share of the load has ended, and fails if that left no result.
+# Run on every host with a generator. Returns when its share of the load has ended, and fails if that left no result.
 source "$(dirname "$0")/common.sh"
 require_arguments 2 "$@"
 

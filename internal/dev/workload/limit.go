@@ -15,7 +15,12 @@ func (s *SiteReport) applyCheckLimit() {
 	if !s.Control.P99.IsFailure() {
 		s.CheckLimit = max(minCheckLimit, s.Control.P99+checkAllowance)
 	}
-	s.IsWithinLimit = s.Checks.Count > 0 && s.Checks.P99 <= s.CheckLimit
+	s.IsWithinLimit = s.Checks.Count > 0 && !s.dependsOnFallback() && s.Checks.P99 <= s.CheckLimit
+}
+
+// dependsOnFallback reports whether other sites answered enough reads to set the p99. An emulated WAN does not delay those.
+func (s *SiteReport) dependsOnFallback() bool {
+	return 100*uint64(s.FallbackCount) > s.Checks.Count+s.Control.Count
 }
 
 func (s *SiteReport) formatVerdict() string {
@@ -24,6 +29,8 @@ func (s *SiteReport) formatVerdict() string {
 		return "met"
 	case s.Checks.Count == 0:
 		return "NO CHECKS"
+	case s.dependsOnFallback():
+		return "NOT LOCAL"
 	}
 	return "MISSED"
 }

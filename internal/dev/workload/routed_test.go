@@ -88,6 +88,9 @@ func TestCheckLimit(t *testing.T) {
 		site.applyCheckLimit()
 		require.Equal(t, test.expected, site.IsWithinLimit, "%+v", test)
 	}
+	site := SiteReport{Checks: Latency{Count: 1000, P99: 1}, FallbackCount: 11}
+	site.applyCheckLimit()
+	require.False(t, site.IsWithinLimit)
 }
 
 func TestStealShare(t *testing.T) {
