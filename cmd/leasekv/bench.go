@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime/debug"
+	"runtime"
 	"strings"
 	"time"
 
@@ -181,7 +181,9 @@ func (c *benchRunCommand) Run(ctx context.Context, output io.Writer) error {
 		options.LoadRate = getOverride(c.WriteRate, 0)
 		return workload.Load(ctx, options)
 	}
-	debug.SetGCPercent(400) // The history only grows, so a collection frees little and delays sends.
+	// A collection delays sends. This untouched memory makes them rare, without multiplying a long history as GOGC would.
+	const minHeapSize = 128 << 20
+	defer runtime.KeepAlive(make([]byte, minHeapSize))
 	result, err := workload.Measure(ctx, options)
 	if err != nil {
 		return err
