@@ -83,3 +83,51 @@ parallel tests. The count now also scales with the duration.
 A heartbeat between all generators of a site would cost each 240 packets a second at 25 machines. A ring costs 10, but moves
 a dead machine's whole share to one neighbour, which is the harder case. The neighbour keeps the other's requests until a
 heartbeat covers them, so those of the detection time are sent late rather than omitted.
+
+## Through the client's routing
+
+On separate machines one stalled machine set its site's tail, and hedging in the application removed most of that. The generator
+therefore calls the routing package of the Go client. Its own client stays for the fault suite, the demo, the freeze probe and the
+read-backs: a hedged read discards the slower reply, which is the one that a paused node would get wrong.
+
+One sole voter on two cores, the generator on two others, TLS, `--keys 150000 --values cards --reads 75000`, alternating runs of 5 s on a shared machine:
+
+| | Routed | `--direct` |
+|---|---|---|
+| Generator cores | 1.45, 1.53, 1.42 | 0.92, 0.96, 0.90 |
+| Lateness p99, ms | 1.2, 2.0, 1.3 | 15, 50, 0.6 |
+| Check p99, ms | 17, 18, 23 | 26, 64, 20 |
+
+On two cores the direct path has one poller, which this load nearly fills. The node had the checks of a whole site, so those tails are no result for it.
+
+The first verdict had a hole. A site whose only node was down for 3 s met the limit with a p99 of 3.8 ms, because 4,422 reads
+went to another site, and the emulated WAN does not delay clients. More than 1% of fallbacks now fails the limit.
+
+## Card records
+
+An earlier prototype had one schema and small vocabularies, and compressed 3.44 times with a zstd dictionary, or 2.04 with ciphertext.
+No real records were available. The generator's have three schemas, optional fields, and names from millions of combinations, and
+gave 3.08 and 1.86 at the first attempt, with a dictionary from 300 records. They were not adjusted afterwards. A record takes 4.6 µs.
+The run and write IDs in it are masked by its checksum, since a dictionary would otherwise learn them.
+
+## 300 million keys
+
+The preload had 4,096 `SET`s in flight for the whole cluster, so nine hours at a write latency of 450 ms. It now sends one `MSET` for each card,
+and each process has a window that grows until a write takes 2 s. The two changes were measured together, with 200,000 keys
+on `scripts/cluster/world4.json`, whose four nodes shared three cores:
+
+| | Seconds | CPU-seconds of the nodes | Of the loader |
+|---|---|---|---|
+| Before, one run | 33 | 54 | 6.2 |
+| After | 17, 25, 15 | 37, 45, 32 | 2.5, 3.2, 3.0 |
+| Also sorted by range, in batches of 16,384 cards | 20, 19, 15 | 39, 34, 29 | 2.9, 3.5, 2.8 |
+
+Sorting was expected to save the nodes many messages. Its gain was within the noise, and it makes checkpoints coarse, so it was dropped.
+
+The history had an entry for each key that was loaded or read. Preloaded values now belong to an earlier run, and reads of a rare card
+enter it only after the process has written the key. With 4.5 million uniform keys and 75,000 reads a second for 30 s, peak memory fell from 1,219 to 241 MB.
+With 300 million keys, a run of one second takes 1.1 s and 31 MB.
+
+To find a lost write after a run, a reader must know that the value it finds is older. Merging the logs of all machines does that exactly,
+but ten minutes at the peak are 36 million writes. So a write ID contains the time of its send, and the client's deadline of 10 s bounds
+its effect. Each machine can then check its own log alone.
