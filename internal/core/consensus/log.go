@@ -3,8 +3,6 @@
 package consensus
 
 import (
-	"slices"
-
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/storage"
@@ -24,9 +22,9 @@ func NewRaftLog(base storage.LogBase) VoterLog {
 
 // GetVoters returns the voter set after the entry at index.
 func (l *VoterLog) GetVoters(index uint64) []topology.NodeID {
-	for _, e := range slices.Backward(l.Entries[:index-l.Base.Index]) {
-		if e.Kind == rangelog.VoterEntry {
-			return e.Change.Voters
+	for ; index > l.Base.Index; index-- {
+		if l.GetKind(index) == rangelog.VoterEntry {
+			return l.GetEntry(index).Change.Voters
 		}
 	}
 	return l.BaseVoters
@@ -39,7 +37,7 @@ func (l *VoterLog) GetBase(index uint64) storage.LogBase {
 // AppendEntry replaces the suffix that starts at the index of next.
 func (l *VoterLog) AppendEntry(next *rangelog.Entry) {
 	if next.Index <= l.GetLastIndex() {
-		l.Entries = l.Entries[:next.Index-1-l.Base.Index]
+		l.DropSuffix(next.Index - 1)
 		l.LatestVoters = l.GetVoters(next.Index - 1)
 	}
 	l.Log.AppendEntry(next)

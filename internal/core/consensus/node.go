@@ -172,7 +172,7 @@ func (n *Node) RewindProbe(p Progress, index uint64) {
 
 // BuildAppend returns an append of the entries after previous, up to the size limit, without a destination or a term.
 func (n *Node) BuildAppend(previous storage.Position) Message {
-	entries := limitAppendSize(n.log.GetEntriesAfter(previous.Index), uint64(n.maxAppendBytes))
+	entries := n.log.getAppendEntries(min(previous.Index, n.log.GetLastIndex()), n.log.GetLastIndex(), uint64(n.maxAppendBytes))
 	return Message{Type: Append, Position: previous, Entries: entries, CommitIndex: n.log.HardState.Commit}
 }
 

@@ -83,7 +83,7 @@ func (n *Node) updateLog(output *raft.Ready) (ready Ready) {
 			n.log.AppendEntry(&rangelog.Entry{Position: getEntryPosition(raftEntry)})
 		}
 	}
-	ready.Entries = n.log.Entries[len(n.log.Entries)-len(output.Entries):]
+	ready.Entries = n.log.GetEntriesAfter(n.log.GetLastIndex() - uint64(len(output.Entries)))
 	ready.HasStatusChange = output.SoftState != nil || current.Term != previous.Term
 	ready.NeedsWrite = ready.HasSnapshot || len(ready.Entries) > 0 || current.Term != previous.Term || current.Vote != previous.Vote
 	return ready
@@ -137,7 +137,7 @@ func (n *Node) appendMessage(buffer []Message, m *pb.Message) []Message {
 		if m.GetIndex() < n.log.Base.Index || !n.log.HasPosition(getEntryPosition(entries[len(entries)-1])) {
 			return buffer
 		}
-		converted.Entries = n.log.GetEntriesAfter(m.GetIndex())[:len(entries)]
+		converted.Entries = n.log.GetEntries(m.GetIndex(), m.GetIndex()+uint64(len(entries)))
 	}
 	if converted.Type == Snapshot {
 		// The follower accepts it only once it has the keys, so the offer is repeated with each heartbeat.

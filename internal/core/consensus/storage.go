@@ -25,25 +25,28 @@ func (s raftStorage) Entries(low, high, maxSize uint64) ([]*pb.Entry, error) {
 	if high > s.log.GetLastIndex()+1 {
 		return nil, raft.ErrUnavailable
 	}
-	return buildRaftEntries(limitAppendSize(s.log.GetEntriesAfter(low - 1)[:high-low], maxSize)), nil
+	return buildRaftEntries(s.log.getAppendEntries(low-1, high-1, maxSize)), nil
 }
+
+// appendOverhead approximates the bytes of an entry in an append, beyond its data.
+const appendOverhead = 32
 
 func getAppendSize(entries []*rangelog.Entry) (size int) {
 	for _, e := range entries {
-		size += len(e.Data) + 32
+		size += len(e.Data) + appendOverhead
 	}
 	return size
 }
 
-// limitAppendSize returns the longest prefix within maxSize, and at least one entry.
-func limitAppendSize(entries []*rangelog.Entry, maxSize uint64) []*rangelog.Entry {
+// getAppendEntries returns the longest prefix of GetEntries(index, lastIndex) within maxSize, and at least its first entry.
+func (l *VoterLog) getAppendEntries(index, lastIndex, maxSize uint64) []*rangelog.Entry {
 	var size uint64
-	for index := range entries {
-		if size += uint64(getAppendSize(entries[index : index+1])); size > maxSize && index > 0 {
-			return entries[:index]
+	for endIndex := index; endIndex < lastIndex; endIndex++ {
+		if size += uint64(l.GetDataSize(endIndex+1) + appendOverhead); size > maxSize && endIndex > index {
+			return l.GetEntries(index, endIndex)
 		}
 	}
-	return entries
+	return l.GetEntries(index, lastIndex)
 }
 
 // Term implements raft.Storage.

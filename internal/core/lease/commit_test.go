@@ -30,7 +30,7 @@ func TestFindCommitIndex(t *testing.T) {
 			if next.Index == test.voterEntryIndex {
 				next.Kind = rangelog.VoterEntry
 			}
-			raftLog.Entries = append(raftLog.Entries, next)
+			raftLog.Decoded = append(raftLog.Decoded, next)
 		}
 		var tracker ReleaseTracker
 		for voter := range test.ackCount {

@@ -137,7 +137,7 @@ func (h *testHolder) getShowableIndex(milliseconds int) int {
 func (h *testHolder) findBlockerIndex(milliseconds int) int {
 	now, wall := readClocks(milliseconds)
 	h.Evaluate(h.ReplicaState, now, wall)
-	v := View{Intents: h.Intents, Entries: h.Log.Entries, StoredIndex: 10, VisibleIndex: 10, ReleasedIndex: h.ReleasedIndex, Postponement: h.Postponement}
+	v := View{Intents: h.Intents, Entries: h.Log.Decoded, StoredIndex: 10, VisibleIndex: 10, ReleasedIndex: h.ReleasedIndex, Postponement: h.Postponement}
 	return int(v.FindBlocker([]rangelog.KeyHash{rangelog.HashKey([]byte("a"))}, v.GetVisibleIndex(wall), wall).Index)
 }
 

@@ -114,7 +114,7 @@ func (t *ReleaseTracker) MayCommit(c *rangelog.ReplicaState, term uint64) bool {
 func (t *ReleaseTracker) FindCommitIndex(c *rangelog.ReplicaState, raftLog *rangelog.Log) uint64 {
 	committedIndex, term := c.Log.GetLastIndex(), raftLog.GetLast().Term
 	index := min(raftLog.GetLastIndex(), t.findMajorityIndex(c.GetCommittedMembership().Voters, term, func(*DurableAck) bool { return true }))
-	pending := raftLog.GetEntriesAfter(committedIndex)[:max(index, committedIndex)-committedIndex]
+	pending := raftLog.GetEntries(committedIndex, max(index, committedIndex))
 	if changeIndex := slices.IndexFunc(pending, func(e *rangelog.Entry) bool { return e.Kind == rangelog.VoterEntry }); changeIndex >= 0 {
 		pending = pending[:changeIndex]
 	}

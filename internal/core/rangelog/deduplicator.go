@@ -29,10 +29,10 @@ const (
 // NewDeduplicator starts a term whose leader has log.
 func NewDeduplicator(log *Log) Deduplicator {
 	d := Deduplicator{origins: map[ProcessID]*originProgress{}, horizonIndex: log.Base.Index}
-	for _, logged := range log.Entries {
-		if logged.Kind == CommandEntry {
-			progress := d.getProgress(logged.Request.Origin)
-			progress.accepted, progress.ordered = logged.Request.Sequence, logged.Request.Sequence
+	for index := log.Base.Index + 1; index <= log.GetLastIndex(); index++ {
+		if logged := log.getPackedForm(index); logged.kind == CommandEntry {
+			progress := d.getProgress(logged.request.Origin)
+			progress.accepted, progress.ordered = logged.request.Sequence, logged.request.Sequence
 		}
 	}
 	return d

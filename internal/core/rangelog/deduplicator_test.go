@@ -22,10 +22,10 @@ func TestSequencesIncreaseAlongTheLog(t *testing.T) {
 		id := RequestID{Origin: 1, Sequence: max(lastSequence+random.Uint64N(6), 3) - 2}
 		if d.OrderRequest(id, id.Sequence-1, 0, func() bool { return random.IntN(4) > 0 }) == AcceptedRequest {
 			require.Greater(t, id.Sequence, lastSequence)
-			lastSequence, log.Entries = id.Sequence, append(log.Entries, &Entry{Kind: CommandEntry, Request: id})
+			lastSequence, log.Decoded = id.Sequence, append(log.Decoded, &Entry{Kind: CommandEntry, Request: id})
 		}
 	}
-	require.Greater(t, len(log.Entries), 100)
+	require.Greater(t, len(log.Decoded), 100)
 }
 
 func TestOrderRequest(t *testing.T) {

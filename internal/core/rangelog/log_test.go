@@ -2,7 +2,6 @@ package rangelog
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,10 +14,10 @@ func TestQueriesMatchEntriesAfterAnyChange(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	c, term := ReplicaState{IsLoaded: true, BaseMembership: &Membership{}}, uint64(1)
 	for range 5000 {
-		log, keptCount := &c.Log, random.IntN(len(c.Log.Entries)+1)
+		log, keptCount := &c.Log, random.IntN(c.Log.GetLength()+1)
 		switch random.IntN(12) {
 		case 0:
-			log.Entries = slices.Clip(log.Entries[:keptCount])
+			log.DropSuffix(log.Base.Index + uint64(keptCount))
 		case 1:
 			index := log.Base.Index + uint64(keptCount)
 			c.BaseMembership = c.GetMembership(index)
@@ -30,7 +29,7 @@ func TestQueriesMatchEntriesAfterAnyChange(t *testing.T) {
 		default:
 			c.ExtendLog(&Entry{Position: storage.Position{Term: term, Index: log.GetLastIndex() + 1}}, 0)
 		}
-		for _, e := range log.Entries {
+		for _, e := range log.Decoded {
 			require.Equal(t, e.Position, log.GetPosition(e.Index))
 			require.Same(t, e.Membership, c.GetMembership(e.Index))
 		}

@@ -38,7 +38,7 @@ func (c *ReplicaState) GetMembership(index uint64) *Membership {
 	if c.Log.lastRun.hasIndex(index) {
 		return c.Log.lastRun.membership
 	}
-	return c.Log.GetEntry(index).Membership
+	return c.Log.getPackedForm(index).membership
 }
 
 func (c *ReplicaState) GetCommittedMembership() *Membership {

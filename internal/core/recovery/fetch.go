@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"math"
-	"slices"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
@@ -32,7 +31,7 @@ func (m *Machine) startFetch(round Round, ownLog *consensus.VoterLog) {
 	f, target := &m.fetch, round.findHighest().Last
 	if last := f.log.GetLast(); target == ownLog.GetLast() || target.IsBefore(last) || last.IsBefore(ownLog.Base) {
 		f.log = *ownLog
-		f.log.Entries = slices.Clip(f.log.Entries)
+		f.log.DropSuffix(f.log.GetLastIndex()) // The copy must not append to the arrays of ownLog.
 	}
 	m.phase, m.answers, f.round, f.nonce = Fetching, nil, round, 0
 }

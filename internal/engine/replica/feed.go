@@ -162,7 +162,8 @@ func (r *replica) pushFeed(holder *subscriber) {
 		}
 		return
 	}
-	for _, next := range r.state.Log.GetEntriesAfter(cursor.index) {
+	for cursor.index < r.state.Log.GetLastIndex() {
+		next := r.state.Log.GetEntry(cursor.index + 1)
 		cursor.state = feedStreaming
 		if next.Term != cursor.uncommitted.Term || next.Index > cursor.uncommitted.Index {
 			outbox := r.reserveFeed(holder, next)

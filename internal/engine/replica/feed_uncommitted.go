@@ -22,7 +22,8 @@ func (r *replica) pushUncommitted(holder *subscriber) {
 	if cursor.uncommitted.Term == committed.Term {
 		sent.Index = min(max(committed.Index, cursor.uncommitted.Index), r.voter.log.GetLastIndex())
 	}
-	for _, next := range r.voter.log.GetEntriesAfter(sent.Index) {
+	for index := sent.Index + 1; index <= r.voter.log.GetLastIndex(); index++ {
+		next := r.voter.log.GetEntry(index)
 		if next.Term != committed.Term || next.Change != nil {
 			return
 		}

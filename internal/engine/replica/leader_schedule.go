@@ -118,10 +118,7 @@ func (v *voter) getBatchLead() time.Duration {
 
 // findLastVisibleAt returns the latest time that earlier leaders, whose lead may be longer, have scheduled.
 func (v *voter) findLastVisibleAt() (visibleAt int64) {
-	for _, pending := range slices.Backward(v.log.Entries) {
-		if pending.Index <= v.replica.state.Visible.Index {
-			break
-		}
+	for _, pending := range v.log.GetEntriesAfter(max(v.replica.state.Visible.Index, v.log.Base.Index)) {
 		visibleAt = max(visibleAt, pending.VisibleAt)
 	}
 	return visibleAt

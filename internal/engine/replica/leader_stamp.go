@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/core/rangelog"
@@ -80,8 +79,8 @@ func (v *voter) findLastEntryTime() int64 {
 }
 
 func (v *voter) findLastWriteEntry() *rangelog.Entry {
-	for _, entry := range slices.Backward(v.log.Entries) {
-		if len(entry.Writes) > 0 {
+	for index := v.log.GetLastIndex(); index > v.log.Base.Index; index-- {
+		if entry := v.log.GetEntry(index); len(entry.Writes) > 0 {
 			return entry
 		}
 	}

@@ -39,7 +39,7 @@ func prefetchVotersAhead(voters []*voter, index int) {
 	}
 	prefetchReplicas(replicas)
 	for _, v := range voters {
-		cpucache.PrefetchTail(v.log.Entries, 8)
+		cpucache.PrefetchTail(v.log.Decoded, 8)
 		v.releaseTracker.PrefetchAcks()
 		if v.raft != nil && (v.isRaftDirty || len(v.proposals) > 0) {
 			cpucache.Prefetch(v.raft)
@@ -65,7 +65,7 @@ func prefetchReplicas(replicas []*replica) {
 	}
 	for _, r := range replicas {
 		r.promises.PrefetchPromises()
-		cpucache.PrefetchTail(r.state.Log.Entries, 8)
+		cpucache.PrefetchTail(r.state.Log.Decoded, 8)
 		cpucache.PrefetchSlice(r.state.Intents[:min(len(r.state.Intents), 1)])
 		cpucache.PrefetchSlice(r.waiters[:min(len(r.waiters), 1)])
 		cpucache.PrefetchStart(r.state.BaseMembership)
@@ -85,7 +85,7 @@ func prefetchReplicas(replicas []*replica) {
 }
 
 func prefetchEntry(log *rangelog.Log, index uint64) {
-	if index > log.Base.Index && index <= log.GetLastIndex() {
+	if log.GetLastIndex()-index < uint64(len(log.Decoded)) {
 		cpucache.Prefetch(log.GetEntry(index))
 	}
 }
@@ -132,7 +132,7 @@ func prefetchRecipients(replicas []*replica, from *peer, channel transport.Chann
 			cpucache.PrefetchTail(r.state.Intents, 1)
 			r.promises.PrefetchPromises()
 		} else if channel == transport.FeedChannel {
-			cpucache.PrefetchTail(r.state.Log.Entries, 0)
+			cpucache.PrefetchTail(r.state.Log.Decoded, 0)
 			cpucache.PrefetchSlice(r.state.Intents[:min(len(r.state.Intents), 2)])
 		} else if v != nil {
 			cpucache.PrefetchPrefix(v, unsafe.Offsetof(v.recovery))

@@ -93,7 +93,7 @@ func (g *inputGenerator) drawBase(n *testNode) (storage.LogBase, uint64) {
 	if v == nil {
 		return storage.LogBase{Position: n.getReplica().state.Log.GetLast(), Voters: n.getReplica().getVoters()}, n.getReplica().leaderTerm
 	}
-	return v.log.GetBase(v.log.GetLastIndex() - uint64(min(drawElement(g, 0, 0, 1, 2, 100), len(v.log.Entries)))), v.getTerm()
+	return v.log.GetBase(v.log.GetLastIndex() - uint64(min(drawElement(g, 0, 0, 1, 2, 100), v.log.GetLength()))), v.getTerm()
 }
 
 func (g *inputGenerator) drawEntries(base storage.LogBase, term uint64) (entries []*rangelog.Entry) {
@@ -152,10 +152,10 @@ func (g *inputGenerator) sendRecoveryAnswers(n *testNode) {
 	}
 	base, term := g.drawBase(drawElement(g, n, g.nodes[0]))
 	suffixBase := storage.LogBase{Position: g.mutatePosition(base.Position), Voters: g.mutateVoters(base.Voters)}
-	suffix := rangelog.Log{Base: suffixBase.Position, Entries: g.drawEntries(suffixBase, term)}
+	suffix := rangelog.Log{Base: suffixBase.Position, Decoded: g.drawEntries(suffixBase, term)}
 	answer := &message.RecoveryAnswer{Nonce: nonce}
 	answer.Answer = recovery.Answer{
-		Base: suffixBase, Entries: suffix.Entries,
+		Base: suffixBase, Entries: suffix.Decoded,
 		State: recovery.State(g.mutateNumber(uint64(recovery.Running))), IsLeader: true, Term: g.mutateNumber(term), Last: g.mutatePosition(suffix.GetLast()),
 		CommitIndex: g.mutateNumber(suffix.GetLastIndex()), CommittedVoters: g.mutateVoters(base.Voters), LatestVoters: g.mutateVoters(base.Voters),
 	}

@@ -67,8 +67,8 @@ func (v *voter) validateAppendResponse(m *consensus.Message) error {
 
 // validateRecoveryAnswer checks that the answer describes a log, or none, and that its entries can be a part of that log.
 func validateRecoveryAnswer(answer *message.RecoveryAnswer) error {
-	suffix := rangelog.Log{Base: answer.Base.Position, Entries: answer.Entries}
-	hasSuffix := suffix.GetLast() != storage.Position{} || len(suffix.Entries) > 0
+	suffix := rangelog.Log{Base: answer.Base.Position, Decoded: answer.Entries}
+	hasSuffix := suffix.GetLast() != storage.Position{} || len(suffix.Decoded) > 0
 	switch {
 	case answer.CommitIndex > answer.Last.Index:
 		return fmt.Errorf("commit index %d of a recovery answer exceeds its last index %d", answer.CommitIndex, answer.Last.Index)
@@ -83,7 +83,7 @@ func validateRecoveryAnswer(answer *message.RecoveryAnswer) error {
 	if err != nil || !hasSuffix {
 		return err
 	}
-	return errors.Join(consensus.ValidatePosition(suffix.Base, answer.Term), consensus.ValidateSequence(suffix.Base, suffix.Entries, answer.Term))
+	return errors.Join(consensus.ValidatePosition(suffix.Base, answer.Term), consensus.ValidateSequence(suffix.Base, suffix.Decoded, answer.Term))
 }
 
 // validateRecoveredLog checks the log that the recovery would build from the entries of an answer.

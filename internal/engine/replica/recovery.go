@@ -89,7 +89,7 @@ func (v *voter) advanceRecovery() {
 		v.evaluateRound()
 	default:
 		r.raiseReleasedIndex(v.log.Base.Index)
-		if r.hasDurablePosition(v.log.Base) && e.reserveLogSpace(getLogBytes(v.log.Entries)) {
+		if r.hasDurablePosition(v.log.Base) && e.reserveLogSpace(getLogBytes(v.log.GetEntriesAfter(v.log.Base.Index))) {
 			v.writeRecoveredLog()
 		}
 	}
@@ -263,7 +263,7 @@ func (v *voter) writeRecoveredLog() {
 	r.voterMetadata.isLogLost, r.voterMetadata.proposals = false, recovery.Proposals{}
 	base := v.log.GetBase(v.log.Base.Index)
 	r.engine.queueLogUpdate(&storage.LogUpdate{
-		Range: r.id, Clear: true, Base: &base, Entries: consensus.BuildLogEntries(v.log.Entries), HardState: v.log.HardState,
+		Range: r.id, Clear: true, Base: &base, Entries: consensus.BuildLogEntries(v.log.GetEntriesAfter(base.Index)), HardState: v.log.HardState,
 	}, func() {
 		if r.voter == v {
 			sourceLeader := v.recovery.sourceLeader

@@ -91,7 +91,8 @@ func (r *replica) enterEpoch(epoch lineage.Epoch, ancestry lineage.Ancestry) {
 		r.abortInstall()
 	}
 	if r.state.IsLoaded {
-		r.state.Log.Entries, r.state.Lineage = slices.Clip(r.state.Log.Entries[:r.state.Visible.Index-r.state.Log.Base.Index]), r.state.Lineage.GetPrefix(r.state.Visible)
+		r.state.Log.DropSuffix(r.state.Visible.Index)
+		r.state.Lineage = r.state.Lineage.GetPrefix(r.state.Visible)
 	}
 	r.state.ReleasedIndex, r.announcedRelease, r.sampledIndex = r.state.Visible.Index, 0, r.state.Visible.Index
 	r.promises = lease.PromiseTable{}

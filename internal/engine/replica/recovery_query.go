@@ -78,19 +78,17 @@ func (r *replica) receiveRecoveryQuery(from *peer, query message.RecoveryQuery) 
 			} else {
 				answer.Base = v.log.GetBase(max(min(query.DurableIndex, answer.CommitIndex), v.log.Base.Index))
 			}
-			answer.Entries = limitEntries(v.log.GetEntriesAfter(answer.Base.Index), query.MaxEntryBytes)
+			answer.Entries = getChunkEntries(&v.log.Log, answer.Base.Index, query.MaxEntryBytes)
 		}
 		r.sendVoterRecord(from, answer)
 	})
 }
 
-// limitEntries returns the shortest prefix of entries that has maxBytes, or all of them if maxBytes is zero.
-func limitEntries(entries []*rangelog.Entry, maxBytes uint64) []*rangelog.Entry {
-	var byteCount uint64
-	for index, next := range entries {
-		if byteCount += uint64(len(next.Data)) + rangelog.EntryOverhead; maxBytes != 0 && byteCount >= maxBytes {
-			return entries[:index+1]
-		}
+// getChunkEntries returns the fewest entries after index that have maxBytes, or all of them if maxBytes is zero.
+func getChunkEntries(log *rangelog.Log, index, maxBytes uint64) []*rangelog.Entry {
+	lastIndex := index
+	for byteCount := uint64(0); lastIndex < log.GetLastIndex() && (maxBytes == 0 || byteCount < maxBytes); lastIndex++ {
+		byteCount += uint64(log.GetDataSize(lastIndex+1)) + rangelog.EntryOverhead
 	}
-	return entries
+	return log.GetEntries(index, lastIndex)
 }

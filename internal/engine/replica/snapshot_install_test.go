@@ -86,7 +86,7 @@ func TestBlockedStoreBoundsRaftLog(t *testing.T) {
 		}
 		c.runFor(2 * time.Second)
 		require.Equal(t, "+OK\r\n", *lastReply, "blocked %v", role)
-		require.Less(t, len(blocked.getVoter().log.Entries)*valueBytes, memoryBytes/2, "blocked %v", role)
+		require.Less(t, blocked.getVoter().log.GetLength()*valueBytes, memoryBytes/2, "blocked %v", role)
 		unblockQueue()
 		c.requireConvergence()
 	}
@@ -105,7 +105,7 @@ func TestVoterThatLostItsStoreTakesBoundedAppends(t *testing.T) {
 		c.runStep()
 	}
 	require.False(t, voter.getReplica().state.IsLoaded)
-	require.InEpsilon(t, memoryBytes/8, len(voter.getVoter().log.Entries)*valueBytes, 0.5)
+	require.InEpsilon(t, memoryBytes/8, voter.getVoter().log.GetLength()*valueBytes, 0.5)
 	clear(c.links)
 	c.requireConvergence()
 	require.Zero(t, voter.engine.stateWriter.uncopiedLogBytes)

@@ -104,6 +104,8 @@ func (e *Engine) runAfterUpdates(work func() error, done func()) {
 		for _, mark := range marks {
 			if r := mark.replica; r.voter == nil {
 				r.compactLog(r.state.StoredIndex)
+			} else if mark.index == r.state.StoredIndex {
+				r.voter.packLogs()
 			}
 		}
 		done()
@@ -117,6 +119,19 @@ func (r *replica) compactLog(index uint64) {
 		r.state.Log.DropPrefix(index)
 		r.markChanged()
 	}
+}
+
+// packLogs packs the stored entries that neither Raft nor the evaluation of a queued proposal will read.
+func (v *voter) packLogs() {
+	state := &v.replica.state
+	state.Log.PackPrefix(state.StoredIndex)
+	index := min(state.StoredIndex, v.appliedIndex, v.log.GetLastIndex())
+	for _, p := range v.proposals {
+		if p.records != nil {
+			index = min(index, p.loadedIndex)
+		}
+	}
+	v.log.PackPrefix(index)
 }
 
 // requestCheckpoint includes a voter's range in the next sync. Other holders never sync: they can fetch again.

@@ -127,7 +127,7 @@ var mutations = []mutation{
 	{"r5-deadline-ignores-suspend", "engine/replica/origin_write_deadline.go", " || referenceAt <= e.getPossibleResumeTime()", " || referenceAt < 0"},
 	{"r5-unknown-deadline-is-refused", "engine/replica/origin_forward.go", " && !e.isReferenceObsolete(received.Deadline)", ""},
 	{"r5-no-deduplication", "core/rangelog/deduplicator.go", "id.Sequence <= progress.accepted || previous", "previous"},
-	{"r5-deduplication-within-term", "core/rangelog/deduplicator.go", "progress.accepted, progress.ordered = logged.Request.Sequence, logged.Request.Sequence", "progress.ordered = logged.Request.Sequence"},
+	{"r5-deduplication-within-term", "core/rangelog/deduplicator.go", "progress.accepted, progress.ordered = logged.request.Sequence, logged.request.Sequence", "progress.ordered = logged.request.Sequence"},
 	{"r5-no-horizon", "core/rangelog/deduplicator.go", "afterIndex < d.horizonIndex || ", ""},
 	{"r5-resend-after-snapshot", "engine/replica/origin_write.go", "func (r *replica) abandonWrites() {", "func (r *replica) abandonWrites() {}\nfunc (r *replica) _() {"},
 	{"r5-refusal-of-resent-write", "engine/replica/origin_write.go", "index >= 0 && !r.writes[index].isResent", "index >= 0"},
