@@ -99,6 +99,8 @@ type originState struct {
 	// receivedForwards has the writes in progress whose deadline their sender may renew.
 	receivedForwards map[rangelog.RequestID]*operation
 	uncertainWrites  map[rangelog.KeyHash]uncertainWrite
+
+	payloadBuffer []byte // The reused array of encodePayload.
 }
 
 // Submit executes a request and calls done once, within 4 s, as a part of this or a later call into the engine.
@@ -170,13 +172,16 @@ func (op *operation) getMemorySize() int64 {
 	return 2*int64(op.request.GetSize()) + rangelog.EntryOverhead
 }
 
-// encodePayload keeps no copy, which would add half to the memory of a queued write.
-func (op *operation) encodePayload() []byte {
-	buffer := make([]byte, 0, op.request.GetSize()+len(op.request.User)+32)
+// encodePayload returns a buffer that the next call overwrites. A copy would add half to the memory of a queued write.
+func (op *operation) encodePayload() (payload []byte) {
+	origin := &op.replica.engine.origin
 	if op.needsEntry {
-		return op.request.AppendWithUser(buffer)
+		payload = op.request.AppendWithUser(origin.payloadBuffer)
+	} else {
+		payload = op.request.Append(origin.payloadBuffer)
 	}
-	return op.request.Append(buffer)
+	origin.payloadBuffer = recycleBuffer(payload)
+	return payload
 }
 
 func (op *operation) finish(reply []byte, result message.Outcome) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
@@ -144,11 +145,19 @@ func (e *Engine) sendOutbox(p *peer, channel transport.Channel) {
 	if len(payload) == 0 {
 		return
 	}
-	p.outbox[channel] = payload[:0]
-	if p == e.self || cap(payload) > 2*maxBatchBytes {
-		p.outbox[channel] = nil
+	p.outbox[channel] = recycleBuffer(payload)
+	if p == e.self && p.outbox[channel] != nil {
+		payload = bytes.Clone(payload) // The receiver retains it. Growing a new outbox would allocate several times as much.
 	}
 	e.sendMessage(p, channel, payload)
+}
+
+// recycleBuffer returns an empty buffer, with the array of buffer unless that is unusually large.
+func recycleBuffer(buffer []byte) []byte {
+	if cap(buffer) > 2*maxBatchBytes {
+		return nil
+	}
+	return buffer[:0]
 }
 
 // sendMessage delivers a message to this node at once, so the caller must be at the top level of a call.
