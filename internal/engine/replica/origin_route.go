@@ -106,11 +106,18 @@ func (r *replica) isDrainingProposals() bool {
 // target that is silent, has restarted or is about to stop. If they followed them instead, a busy range would forward
 // forever, and its writes would fail with the target.
 func (r *replica) isDrainingForwards() bool {
-	if len(r.forwardedWrites) == 0 {
-		return false
-	}
-	isTargetUsable := r.forwardPeer.isLive && r.forwardPeer.health != leaving && !r.engine.isIsolatedSameSitePeer(r.forwardPeer) && !r.forwardedWrites[0].mayBeLost()
-	return !isTargetUsable || r.canOriginate() && r.forwardPeer != r.getPinnedPath()
+	return len(r.forwardedWrites) > 0 && (!r.isForwardTargetUsable() || r.canOriginate() && r.forwardPeer != r.getPinnedPath())
+}
+
+func (r *replica) isForwardTargetUsable() bool {
+	return r.forwardPeer.isLive && r.forwardPeer.health != leaving && !r.engine.isIsolatedSameSitePeer(r.forwardPeer) && !r.forwardedWrites[0].mayBeLost()
+}
+
+// areForwardsStalled reports whether held has waited too long for them. Bulk writes are slow without a fault, and other bulk writes can wait.
+func (r *replica) areForwardsStalled(held []*operation) bool {
+	isPaced := r.forwardedWrites[0].request.Priority.IsBulk() && r.isForwardTargetUsable() &&
+		!slices.ContainsFunc(held, func(op *operation) bool { return !op.request.Priority.IsBulk() })
+	return !isPaced && r.engine.clock.now.Sub(held[0].arrivedAt) > r.engine.timing.Period*3/4
 }
 
 // routeHeldWrites routes the held writes once none is in progress on the previous path.
@@ -121,8 +128,7 @@ func (r *replica) routeHeldWrites() {
 		}
 		return op.done == nil
 	})
-	if len(held) > 0 && r.isDrainingForwards() &&
-		(r.engine.hasTargetFailed(r.forwardPeer) || r.engine.clock.now.Sub(held[0].arrivedAt) > r.engine.timing.Period*3/4) {
+	if len(held) > 0 && r.isDrainingForwards() && (r.engine.hasTargetFailed(r.forwardPeer) || r.areForwardsStalled(held)) {
 		r.abandonForwards()
 	}
 	r.heldWrites = held

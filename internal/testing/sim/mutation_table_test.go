@@ -104,6 +104,7 @@ var mutations = []mutation{
 	{"r5-paused-write-ignores-wall-time", "engine/replica/origin_write_pause.go", "result := pauseCheckUnavailable", "result := pauseExcluded"},
 	{"r5-paused-write-is-overtaken", "engine/replica/leader_proposal.go", "b.slots[p.request.Slot] = true", "b.slots[p.request.Slot] = b.slots[p.request.Slot] || p.isLoading"},
 	{"r5-paused-write-stays-queued", "engine/replica/clock_pause.go", "p.acceptDeadline = min(p.acceptDeadline, e.clock.now)", "_ = p"},
+	{"bulk-forwards-are-abandoned", "engine/replica/origin_route.go", "isPaced := r.", "isPaced := false && r."},
 	{"r5-pending-pause-check-refuses-write", "engine/replica/leader_proposal.go", "if p.acceptDeadline != 0 && r.engine.checkForPause(", "if false && r.engine.checkForPause("},
 	{"r5-paused-leader-trusts-own-client", "engine/replica/leader_pause_check.go", "return s != nil && sentAt != 0 &&", "return sender == e.self || s != nil && sentAt != 0 &&"},
 	{"r5-paused-leader-ignores-sender-clock", "engine/replica/leader_pause_check.go", " && s.clock.detector.IsTimeExplained(&e.clock.reading, sentAt)", ""},

@@ -32,6 +32,18 @@ var writeOrderScenarios = []scenario{
 		s.requireSuccess(first)
 		s.requireSuccess(second)
 	}},
+	{"bulk-forwards-outlast-catching-up", 3, 1, nil, func(s *simulation) {
+		// Node 4 forwards a write that takes 3 s, and has a current copy again before it ends.
+		s.stallMessages(s.leasePeriod+300*time.Millisecond, allNodes, nodeIDs{4}, transport.FeedChannel)
+		s.repeatWrites(1, s.leasePeriod)
+		s.stallMessages(3*time.Second, allNodes, nodeIDs{4}, transport.RequestChannel)
+		forwarded := s.submitValue(4, "forwarded", command.LowPriority)
+		s.runFor(800 * time.Millisecond)
+		s.requireLaterValue(s.submitValue(4, "later", command.LowPriority))
+		if *forwarded != "+OK\r\n" {
+			s.failf("availability", "the reply to the forwarded write is %q, expected OK", *forwarded)
+		}
+	}},
 	{"proposal-reaches-resumed-leader", 1, 1, nil, func(s *simulation) {
 		s.stallMessages(100*time.Millisecond, nodeIDs{2}, nodeIDs{1}, transport.RequestChannel)
 		first := s.startWrite(2, 0)
