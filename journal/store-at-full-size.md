@@ -1,0 +1,81 @@
+# The store with 150 million keys
+
+One of a site's two nodes holds 150 million keys, applies 30,000 writes a second, and reads 37,500 keys a second from its disk. At `b1d367f` such a node needed 22 GiB,
+took 21 to 100 s to start, copied all its data after a short outage, and had a check p99 of 6.5 to 12 ms.
+
+All figures are from five CPUs of a shared virtual machine with a load average of 20 to 33. Its disk, ext4 with `discard`, had other users.
+
+## Tombstones
+
+Above an index ratio of 0.9, every tombstone was purged after a minute, however few there were. Now tombstones may use three quarters of the index memory that the keys leave.
+With the former two generations, exceeding that would still have purged nearly all of them, so each range keeps a sample per minute and purges the oldest first.
+
+A non-voter with 780,000 keys of 2 KB and a ratio of 0.96 was down for 30 minutes, at 200 writes and 10 deletions a second. It received 405 MB of 1,597, which is the size of the changed keys (one run).
+After 150 s, `b1d367f` had received everything.
+
+## Memory
+
+The index had a third of `memory_limit`, and the queues as much, although the write rate sets their need. So the limit is now a base with the former shares, and a rest for the index and the cache.
+The price is that a node with 8 GiB has the queues and the connection limit of one with 4 GiB. The peak on separate machines ran with 8 GiB, and has not been repeated.
+
+Not built: smaller entries, which would change the checkpoint's format to save a quarter at most, and fuller pages, which lengthen every lookup.
+
+## Start
+
+The plan was a checkpoint in several files. That needs a new format, a second code path until the upgrade is finished, and an atomic switch between sets of files.
+Instead, goroutines read parts of 2 MiB of the one file. Each follows the records' sizes to tell the next where its first record starts, and only then verifies and builds its pages.
+That also works for the checkpoints of earlier releases, and for one huge range. Replay decodes several segments at once, and applies them in partitions by range.
+
+A sole voter with 150 million small keys, the last 28 million of them after the checkpoint, was killed. Seconds until it was ready, with a cold page cache:
+
+| | Seconds | CPU seconds |
+|---|---|---|
+| Before | 32.9; 32.4; 30.3 | 35 to 39 |
+| Concurrent load and replay, with direct reads of the checkpoint | 11.7; 10.7 | 38 to 42 |
+| And no populating of the heap during the load, which had touched up to 5 GB in vain. Also a limit of 12 GiB instead of 22 | 9.2; 9.2; 8.5 | 31 to 33 |
+| And no barrier after each segment, entries decoded in place, and a concurrent check of the files' owners | 7.9; 8.4; 8.1 | 29 to 31 |
+
+The start reads 5.9 GB, which takes 4.4 s at the 1.36 GB/s of `fio` with direct reads. Buffered, `fio` reached 0.49 GB/s with a whole CPU, so the checkpoint bypasses the page cache.
+The first touch of memory cost 0.7 to 1.7 s per GiB, and a fifth of the start's CPU time. Huge pages cost 0.2 or 3.0 s per GiB in two runs, and were not tried for the index.
+
+The log's tail was bounded in bytes, so a load of small keys could double the index between two checkpoints. It is now also bounded by a quarter of the entries.
+
+## Reads from disk
+
+`storebench -evict` with 5 GB, of which the cache holds 0.8%, ran at the node's rates. docs/benchmarks-components.md has the command. Collection runs throughout, with a checkpoint about every 10 s.
+
+The first guess was the read path: three system calls per key, and a blocked thread. These variants alternated every second:
+
+| Wait for the disk | Cores | Check p99 of the best second, ms |
+|---|---|---|
+| `fadvise` for all keys, and then `pread` (kept) | 1.65 | 1.5 |
+| The same, handing over the processor before `pread` | 2.16 | 1.7 |
+| The same, polling the page cache on a timer | 2.37 | 1.6 |
+| One `io_submit` of three direct reads, without the record cache | 1.42 | 2.4 |
+
+Each had seconds of 10 ms, and none was clearly better. Direct reads save CPU time, but would give up the page cache of a machine with spare memory. These were throwaway prototypes.
+
+The cause was the deletion of collected segments. With `fio` at 37,500 reads a second, p99 was 0.4 to 1.0 ms beside 140 MB/s of writes and syncs. Beside truncations of 64 MiB it was 1.7 to 1.9, and p99.9 was 5 to 7 ms.
+So removed segments and checkpoints are now truncated by 1 to 8 MiB every 16 ms. Checkpoints follow the log's rate. A first version counted only sealed segments, so that each seal allowed a burst.
+
+Alternating runs of 20 s with both changes, in ms:
+
+| | Before | After |
+|---|---|---|
+| Uniform keys: check p99 | 37.1; 12.2; 8.5 | 3.7; 3.5; 11.4 |
+| The p99 of the median second | 7.8; 7.7; 6.2 | 2.7; 2.1; 3.0 |
+| The p99 of the worst second | 96; 48; 15 | 23; 17; 54 |
+| Zipf keys, one run: the same three | 2.5; 1.5; 6.9 | 2.6; 1.0; 11.8 |
+
+With the truncation alone, the median second had 4.9, 2.4 and 1.9 ms, against 5.1 and 3.6 without it (runs of 6 s).
+Of the ten uniform seconds above 10 ms that remain, eight coincided with 2 to 113 MB of other traffic on the disk, seven of them with over 20 MB. The other two, of 10 and 17 ms, are unexplained.
+
+The CPU time of a write did not change: 6.9 to 11.6 µs with collection, against 7.6 to 9.7.
+
+## Work that still grows with the store
+
+| Work | Grows with | Delays |
+|---|---|---|
+| Clearing a range, opening a cursor | The range's keys; its pages | Other writes to the store, but no read |
+| A repair's search for the entry, and for its neighbors | The range's keys; all keys | That repair, and collection if it met the damage |
+| Replay of one range | Its share of the tail, on one CPU | The start |
