@@ -26,7 +26,7 @@ The plan was a checkpoint in several files. That needs a new format, a second co
 Instead, goroutines read parts of 2 MiB of the one file. Each follows the records' sizes to tell the next where its first record starts, and only then verifies and builds its pages.
 That also works for the checkpoints of earlier releases, and for one huge range. Replay decodes several segments at once, and applies them in partitions by range.
 
-A sole voter with 150 million small keys, the last 28 million of them after the checkpoint, was killed. Seconds until it was ready, with a cold page cache:
+A sole voter with 150 million small keys, about 30 million of them after the checkpoint, was killed. Seconds until it was ready, with a cold page cache:
 
 | | Seconds | CPU seconds |
 |---|---|---|
@@ -34,6 +34,8 @@ A sole voter with 150 million small keys, the last 28 million of them after the 
 | Concurrent load and replay, with direct reads of the checkpoint | 11.7; 10.7 | 38 to 42 |
 | And no populating of the heap during the load, which had touched up to 5 GB in vain. Also a limit of 12 GiB instead of 22 | 9.2; 9.2; 8.5 | 31 to 33 |
 | And no barrier after each segment, entries decoded in place, and a concurrent check of the files' owners | 7.9; 8.4; 8.1 | 29 to 31 |
+
+`scripts/measure-start.sh` loaded the same keys within 12 GiB, with a peak of 9.7 GiB. At a load average of about 80, its starts took 10.6, 9.4 and 9.4 s, against 32.0 before.
 
 The start reads 5.9 GB, which takes 4.4 s at the 1.36 GB/s of `fio` with direct reads. Buffered, `fio` reached 0.49 GB/s with a whole CPU, so the checkpoint bypasses the page cache.
 The first touch of memory cost 0.7 to 1.7 s per GiB, and a fifth of the start's CPU time. Huge pages cost 0.2 or 3.0 s per GiB in two runs, and were not tried for the index.
@@ -68,7 +70,7 @@ Alternating runs of 20 s with both changes, in ms:
 | Zipf keys, one run: the same three | 2.5; 1.5; 6.9 | 2.6; 1.0; 11.8 |
 
 With the truncation alone, the median second had 4.9, 2.4 and 1.9 ms, against 5.1 and 3.6 without it (runs of 6 s).
-Of the ten uniform seconds above 10 ms that remain, eight coincided with 2 to 113 MB of other traffic on the disk, seven of them with over 20 MB. The other two, of 10 and 17 ms, are unexplained.
+Of the ten uniform seconds above 10 ms that remain, seven coincided with 22 to 113 MB of other traffic on the disk. The other three, of 10 to 17 ms, are unexplained.
 
 The CPU time of a write did not change: 6.9 to 11.6 µs with collection, against 7.6 to 9.7.
 
