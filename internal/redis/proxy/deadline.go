@@ -153,7 +153,7 @@ func (s *session) answerOrdered(a *attempt, reply []byte) {
 	}
 	if a.isLinkRequired && isRefusal(reply) {
 		if s.hasWatchFailed = s.hasWatchFailed || a.link == s.watchLink; a.request.skippedCount > 0 {
-			reply = encodeAbort(reply) // A library would resend the transaction without its WATCH.
+			reply = resp.EncodeAbort(reply) // A library would resend the transaction without its WATCH.
 		}
 	}
 	if s.answerRequest(a.request, reply); a.isSent && a.failure == "" {

@@ -3,7 +3,6 @@ package proxy
 import (
 	"bytes"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
@@ -43,7 +42,7 @@ func (s *session) executeCommand(arguments [][]byte) {
 	}
 	if s.needsAuthentication() {
 		s.unauthenticatedCount++
-		s.isClosing = s.isClosing || s.unauthenticatedCount >= maxUnauthenticatedCount
+		s.isClosing = s.isClosing || s.unauthenticatedCount >= resp.MaxUnauthenticatedCount
 	} else {
 		s.unauthenticatedCount = 0
 	}
@@ -60,12 +59,12 @@ func (s *session) dispatchCommand(arguments [][]byte) error {
 	case err != nil && bytes.EqualFold(arguments[0], []byte("exec")):
 		s.endTransaction()
 		s.endWatch()
-		return command.Error(protocol.AbortPrefix + strings.TrimPrefix(err.Error(), "ERR "))
+		return resp.NewInvalidExecError(err)
 	case err != nil:
 		return err
 	case s.needsAuthentication() && spec.Flags&command.FlagNoAuth == 0:
 		return protocol.ErrNoAuth
-	case s.transaction != nil && spec.Flags&command.FlagTransaction == 0 && spec.Name != "quit" && spec.Name != "reset":
+	case s.transaction != nil && resp.IsQueuedAfterMulti(spec):
 		return s.queueCommand(spec, arguments)
 	case isCachingRequested && spec.Name == "multi":
 		err = s.handleMulti(arguments)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/redis/resp"
 )
 
 func newReplyReader(source io.Reader) *protocol.Reader {
@@ -26,14 +27,10 @@ func (r request) selectReply(last, firstError []byte) []byte {
 	case firstError != nil && r.isDryRun:
 		return firstError
 	case firstError != nil && protocol.ClassifyReply(last) == protocol.Aborted:
-		return encodeAbort(firstError)
+		return resp.EncodeAbort(firstError)
 	default:
 		return last
 	}
-}
-
-func encodeAbort(errorReply []byte) []byte {
-	return append([]byte("-"+protocol.AbortPrefix), errorReply[1:]...)
 }
 
 // getBulkContent returns the content of a bulk or verbatim string.

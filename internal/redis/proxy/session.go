@@ -23,13 +23,12 @@ import (
 
 // These limits are those of a node.
 const (
-	maxPipelineDepth        = 16384
-	maxSessionMemory        = 64 << 20
-	minSessionMemory        = 256 << 10
-	maxUnauthenticatedCount = 32
-	authenticationTimeout   = 10 * time.Second
-	writeTimeout            = time.Minute
-	lingerTimeout           = 100 * time.Millisecond
+	maxPipelineDepth      = resp.DefaultMaxPipelineDepth
+	maxSessionMemory      = 64 << 20
+	minSessionMemory      = 256 << 10
+	authenticationTimeout = resp.DefaultAuthenticationTimeout
+	writeTimeout          = time.Minute
+	lingerTimeout         = 100 * time.Millisecond
 )
 
 // A call of handleInput leaves its event loop beyond these amounts of input, which take about 200 µs.

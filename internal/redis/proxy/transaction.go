@@ -5,20 +5,20 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
-	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/resp"
 )
 
 // transaction collects the commands from MULTI to EXEC as one request, because only their keys determine the node.
 type transaction struct {
 	request
-	argumentCount, size, memorySize int
-	isAborted                       bool
+	size       resp.TransactionSize
+	memorySize int
+	isAborted  bool
 }
 
 func (s *session) handleMulti(arguments [][]byte) error {
 	if s.transaction != nil {
-		return command.Error("ERR MULTI calls can not be nested")
+		return resp.ErrNestedMulti
 	}
 	s.transaction = &transaction{request: request{slot: noSlot, payload: appendCommand(nil, arguments), skippedCount: 1}}
 	return s.acknowledgeCommand()
@@ -29,13 +29,8 @@ func (s *session) queueCommand(spec *command.Spec, arguments [][]byte) error {
 		return err
 	}
 	t := s.transaction
-	for _, argument := range arguments {
-		t.size += len(argument)
-	}
-	if t.argumentCount += len(arguments); t.argumentCount > command.MaxArgumentCount {
-		return protocol.NewLimitError("transaction argument count", t.argumentCount, command.MaxArgumentCount)
-	} else if t.size > command.MaxRequestSize {
-		return protocol.NewLimitError("transaction size", t.size, command.MaxRequestSize)
+	if _, err := t.size.AddCommand(arguments); err != nil {
+		return err
 	}
 	if t.slot == noSlot {
 		t.slot = getSlot(spec, arguments)
@@ -61,13 +56,13 @@ func (s *session) endTransaction() {
 func (s *session) handleExec(arguments [][]byte) error {
 	t := s.transaction
 	if t == nil {
-		return command.Error("ERR EXEC without MULTI")
+		return resp.ErrExecWithoutMulti
 	}
 	s.endTransaction()
 	defer s.endWatch()
 	switch {
 	case t.isAborted:
-		return command.Error("EXECABORT Transaction discarded because of previous errors.")
+		return resp.ErrAbortedTransaction
 	case s.hasWatchFailed || s.watchLink != nil && s.watchLink.hasFailed:
 		s.pauseInput(resp.FailedWatchDelay - time.Since(s.arrivals.GetArrivalTime()))
 		s.answerLocally(command.AppendNullArray(nil, s.getProtocolVersion()))
@@ -84,7 +79,7 @@ func (s *session) handleExec(arguments [][]byte) error {
 
 func (s *session) handleDiscard(arguments [][]byte) error {
 	if s.transaction == nil {
-		return command.Error("ERR DISCARD without MULTI")
+		return resp.ErrDiscardWithoutMulti
 	}
 	s.endTransaction()
 	return s.handleUnwatch(arguments)
@@ -98,7 +93,7 @@ func (s *session) handleUnwatch([][]byte) error {
 // handleWatch does not wait. If the node refuses it, the node fails the EXEC, and if the link fails, handleExec does.
 func (s *session) handleWatch(arguments [][]byte) error {
 	if s.transaction != nil {
-		return command.Error("ERR WATCH inside MULTI is not allowed")
+		return resp.ErrWatchInsideMulti
 	}
 	slot := topology.HashSlot(arguments[1])
 	if s.watchLink != nil && s.watchLink.hasFailed {

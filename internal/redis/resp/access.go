@@ -9,8 +9,8 @@ import (
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
-// maxUnauthenticatedCount bounds the commands, and so the replies and password attempts, before authentication.
-const maxUnauthenticatedCount = 32
+// MaxUnauthenticatedCount bounds the commands, and so the replies and password attempts, before authentication.
+const MaxUnauthenticatedCount = 32
 
 // maxConfirmationWait bounds the wait of a command for Options.CheckUsersConfirmed.
 const maxConfirmationWait = 2 * time.Second

@@ -94,8 +94,8 @@ func TestLimitsBeforeAuthentication(t *testing.T) {
 	client.expectEOF()
 
 	client = site.dialServer(t, 0)
-	client.sendCommands(slices.Repeat([]string{"AUTH wrong", "RESET"}, maxUnauthenticatedCount)...)
-	client.expectReplies(slices.Repeat([]string{"-WRONGPASS...", "+RESET"}, maxUnauthenticatedCount/2)...)
+	client.sendCommands(slices.Repeat([]string{"AUTH wrong", "RESET"}, MaxUnauthenticatedCount)...)
+	client.expectReplies(slices.Repeat([]string{"-WRONGPASS...", "+RESET"}, MaxUnauthenticatedCount/2)...)
 	client.expectEOF()
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/redis/command"
@@ -87,7 +86,7 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 	spec, err := command.Resolve(arguments)
 	if c.needsAuthentication() {
 		c.unauthenticatedCount++
-		c.isClosing = c.unauthenticatedCount >= maxUnauthenticatedCount
+		c.isClosing = c.unauthenticatedCount >= MaxUnauthenticatedCount
 	}
 	var compiled *script.Script
 	if err == nil {
@@ -104,12 +103,12 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 	switch {
 	case spec == nil && bytes.EqualFold(arguments[0], []byte("exec")):
 		c.endTransaction()
-		return command.Error(protocol.AbortPrefix + strings.TrimPrefix(err.Error(), "ERR "))
+		return NewInvalidExecError(err)
 	case err != nil:
 		c.abortTransaction()
 		c.watchSet.hasFailed = c.watchSet.hasFailed || bytes.EqualFold(arguments[0], []byte("watch"))
 		return err
-	case c.transaction != nil && spec.Flags&command.FlagTransaction == 0 && spec.Name != "quit" && spec.Name != "reset":
+	case c.transaction != nil && IsQueuedAfterMulti(spec):
 		return c.queueCommand(spec, arguments)
 	case isCachingRequested && spec.Name == "multi":
 		defer c.abortTransaction()

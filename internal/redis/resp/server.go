@@ -51,6 +51,12 @@ const (
 	ClusterClient
 )
 
+// These defaults of Options also apply to the proxy.
+const (
+	DefaultMaxPipelineDepth      = 16384
+	DefaultAuthenticationTimeout = 10 * time.Second
+)
+
 // Options configures a Server. A limit of zero selects its default.
 type Options struct {
 	// NodeID is the local node.
@@ -156,13 +162,13 @@ func NewServer(backend Backend, options Options) (*Server, error) {
 	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.MaxConnections = cmp.Or(options.MaxConnections, 65536)
-	options.MaxPipelineDepth = cmp.Or(options.MaxPipelineDepth, 16384)
+	options.MaxPipelineDepth = cmp.Or(options.MaxPipelineDepth, DefaultMaxPipelineDepth)
 	options.MaxConnectionMemory = cmp.Or(options.MaxConnectionMemory, 64<<20)
 	options.MaxTotalMemory = cmp.Or(options.MaxTotalMemory, 1<<30)
 	options.SlowReadThreshold = cmp.Or(options.SlowReadThreshold, 5*time.Millisecond)
 	options.SlowWriteThreshold = cmp.Or(options.SlowWriteThreshold, time.Second)
 	options.WriteTimeout = cmp.Or(options.WriteTimeout, time.Minute)
-	options.AuthenticationTimeout = cmp.Or(options.AuthenticationTimeout, 10*time.Second)
+	options.AuthenticationTimeout = cmp.Or(options.AuthenticationTimeout, DefaultAuthenticationTimeout)
 	options.AnswerTimeout = cmp.Or(options.AnswerTimeout, protocol.AnswerTimeout-100*time.Millisecond)
 	options.WatchRenewalInterval = cmp.Or(options.WatchRenewalInterval, 15*time.Second)
 	server := &Server{

@@ -18,10 +18,10 @@ const FailedWatchDelay = 100 * time.Millisecond
 
 // transaction holds the commands between MULTI and EXEC.
 type transaction struct {
-	commands            [][][]byte
-	argumentCount, size int
-	memorySize          int
-	isAborted           bool
+	commands   [][][]byte
+	size       TransactionSize
+	memorySize int
+	isAborted  bool
 	// ruleViolation is repeated by EXEC, whose error is the only one that libraries show.
 	ruleViolation error
 }
@@ -59,7 +59,7 @@ func (c *connection) endTransaction() {
 func (c *connection) handleMulti(arguments [][]byte) error {
 	if c.transaction != nil {
 		c.abortTransaction()
-		return command.Error("ERR MULTI calls can not be nested")
+		return ErrNestedMulti
 	}
 	c.transaction = new(transaction)
 	return c.acknowledgeCommand(arguments)
@@ -79,15 +79,9 @@ func (c *connection) queueCommand(spec *command.Spec, arguments [][]byte) error 
 }
 
 func (t *transaction) addCommand(arguments [][]byte, memory *memoryBudget) error {
-	size := 0
-	for _, argument := range arguments {
-		size += len(argument)
-	}
-	if t.argumentCount += len(arguments); t.argumentCount > command.MaxArgumentCount {
-		return protocol.NewLimitError("transaction argument count", t.argumentCount, command.MaxArgumentCount)
-	}
-	if t.size += size; t.size > command.MaxRequestSize {
-		return protocol.NewLimitError("transaction size", t.size, command.MaxRequestSize)
+	size, err := t.size.AddCommand(arguments)
+	if err != nil {
+		return err
 	}
 	memorySize := size + argumentOverhead*len(arguments)
 	if err := memory.checkAdmission(memorySize, t.memorySize); err != nil {
@@ -101,14 +95,14 @@ func (t *transaction) addCommand(arguments [][]byte, memory *memoryBudget) error
 
 func (c *connection) handleExec([][]byte) error {
 	if c.transaction == nil {
-		return command.Error("ERR EXEC without MULTI")
+		return ErrExecWithoutMulti
 	}
 	defer c.endTransaction()
 	if err := c.transaction.ruleViolation; err != nil {
 		return command.Error(protocol.AbortPrefix + err.Error())
 	}
 	if c.transaction.isAborted {
-		return command.Error("EXECABORT Transaction discarded because of previous errors.")
+		return ErrAbortedTransaction
 	}
 	if err := c.authorizeTransaction(); err != nil {
 		return err
@@ -140,12 +134,12 @@ func convertRefusalToAbort(parts [][]byte) []byte {
 	if !protocol.ClassifyReply(parts[0]).IsTransient() {
 		return parts[0]
 	}
-	return append([]byte("-"+protocol.AbortPrefix), parts[0][1:]...)
+	return EncodeAbort(parts[0])
 }
 
 func (c *connection) handleDiscard(arguments [][]byte) error {
 	if c.transaction == nil {
-		return command.Error("ERR DISCARD without MULTI")
+		return ErrDiscardWithoutMulti
 	}
 	c.endTransaction()
 	return c.acknowledgeCommand(arguments)
@@ -160,7 +154,7 @@ func (c *connection) handleUnwatch(arguments [][]byte) error {
 func (c *connection) handleWatch(arguments [][]byte) error {
 	if c.transaction != nil {
 		c.abortTransaction()
-		return command.Error("ERR WATCH inside MULTI is not allowed")
+		return ErrWatchInsideMulti
 	}
 	keys := arguments[1:]
 	request, err := command.Parse(c.protocol, arguments)
