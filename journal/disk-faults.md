@@ -5,7 +5,7 @@ No process-level test slowed a disk or failed an fsync. A file size limit stood 
 Linux, and also limited the node's own log. Faults during a membership change had one end-to-end test, without the promise clients.
 
 ## Design
-`disk.FaultInjector` wraps the file system under the Raft log and the store, only in a node with `--emulate-wan`. The
+`diskfault.Injector` wraps the file system under the Raft log and the store, only in a node with `--emulate-wan`. The
 alternatives were not built: device-mapper and a small tmpfs need root, and FUSE needs a device and a dependency.
 
 - **Only one sync fails**, as on Linux, where a retry succeeds. A persistent error would hide a node that ignores the first one.

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/keyvalue"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/storage"
 )
 
 var (
@@ -32,12 +32,12 @@ type Record struct {
 	Exists     bool
 	// IsUnchanged marks a record without Value, in a whole snapshot, of a key that was not written since the range's cursor.
 	IsUnchanged bool
-	// Encoding is storage.PlainString, or storage.PlainHash if Value is a valid hashvalue.Hash.
-	Encoding storage.Encoding
+	// Encoding is keyvalue.PlainString, or keyvalue.PlainHash if Value is a valid hashvalue.Hash.
+	Encoding keyvalue.Encoding
 }
 
 // IsHash reports whether Value is a hashvalue.Hash.
-func (r *Record) IsHash() bool { return r.Encoding == storage.PlainHash }
+func (r *Record) IsHash() bool { return r.Encoding == keyvalue.PlainHash }
 
 // Change is one write of one key.
 type Change struct {

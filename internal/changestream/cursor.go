@@ -3,8 +3,6 @@ package changestream
 import (
 	"cmp"
 	"slices"
-
-	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // RangeCursor is a reader's progress in one range. The zero value precedes the range's first snapshot.
@@ -14,11 +12,6 @@ type RangeCursor struct {
 	Index uint64 `json:"index"`
 	// CompleteTime is before the time of every later change.
 	CompleteTime Time `json:"complete_time_ms"`
-}
-
-// GetPosition returns the position of the last log entry that was read.
-func (c RangeCursor) GetPosition() storage.Position {
-	return storage.Position{Term: c.Term, Index: c.Index}
 }
 
 // Cursor is a reader's progress in a cluster. It is valid at every node, and is stored as JSON.

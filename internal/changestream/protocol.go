@@ -4,11 +4,10 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/leasekv/leasekv/internal/base/keyvalue"
 	"github.com/leasekv/leasekv/internal/base/wire"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/core/field"
 	"github.com/leasekv/leasekv/internal/redis/hashvalue"
-	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // The endpoints of the admin port. Each takes a POST with a Request in JSON.
@@ -109,16 +108,16 @@ const (
 )
 
 // ConvertWrite returns a record that aliases write. An encoding that a Record cannot have is an error.
-func ConvertWrite(write storage.Write) (Record, error) {
+func ConvertWrite(write keyvalue.Write) (Record, error) {
 	if !write.Encoding.IsSupported() {
-		return Record{}, storage.UnsupportedEncodingError(write.Encoding)
+		return Record{}, keyvalue.UnsupportedEncodingError(write.Encoding)
 	}
 	return Record{Key: write.Key, Value: write.Value, ExpiresAt: Time(write.ExpiresAt), Exists: write.Exists, Encoding: write.Encoding}, nil
 }
 
 // AppendTo appends the encoding of r. After Frame.AppendTo, that adds r to the frame's Records.
 func (r *Record) AppendTo(buffer []byte) []byte {
-	return field.AppendWrite(append(buffer, byte(wire.EncodeBool(r.IsUnchanged))), &storage.Write{Key: r.Key, Record: storage.Record{Value: r.Value, ExpiresAt: int64(r.ExpiresAt), Exists: r.Exists, Encoding: r.Encoding}})
+	return keyvalue.AppendWrite(append(buffer, byte(wire.EncodeBool(r.IsUnchanged))), &keyvalue.Write{Key: r.Key, Record: keyvalue.Record{Value: r.Value, ExpiresAt: int64(r.ExpiresAt), Exists: r.Exists, Encoding: r.Encoding}})
 }
 
 // AppendTo appends the encoding of f. In a response, its length precedes it as four little-endian bytes.
@@ -166,12 +165,12 @@ type frameDecoder struct {
 }
 
 func (d *frameDecoder) readRange() topology.RangeID {
-	return field.ReadEnum(&d.Reader, topology.RangeID(d.rangeCount))
+	return topology.RangeID(d.ReadUvarintBelow(uint64(d.rangeCount)))
 }
 
 func (d *frameDecoder) readRecord() Record {
 	isUnchanged := d.ReadBool()
-	record, err := ConvertWrite(field.ReadWrite(&d.Reader, 0))
+	record, err := ConvertWrite(keyvalue.ReadWrite(&d.Reader, 0))
 	if record.IsHash() {
 		_, err = hashvalue.Parse(record.Value)
 	}
@@ -208,7 +207,9 @@ func DecodeFrame(data []byte, rangeCount int) (*Frame, error) {
 	f.Snapshots = readList(d, func() OpenedSnapshot {
 		return OpenedSnapshot{Snapshot{d.readRange(), d.ReadBool(), Time(d.ReadUvarint())}, d.readCursor(0)}
 	})
-	f.Refusals = readList(d, func() Refusal { return Refusal{d.readRange(), field.ReadEnum(&d.Reader, GoneInSameEpoch+1)} })
+	f.Refusals = readList(d, func() Refusal {
+		return Refusal{d.readRange(), RefusalCause(d.ReadUvarintBelow(uint64(GoneInSameEpoch) + 1))}
+	})
 	flags := d.ReadUvarint()
 	if flags >= frameFlagLimit {
 		d.Fail()

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/leasekv/leasekv/internal/core/field"
+	"github.com/leasekv/leasekv/internal/base/keyvalue"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
@@ -14,7 +14,7 @@ func TestUnsupportedEncodingIsNotDelivered(t *testing.T) {
 		write := storage.Write{Key: []byte("key"), Record: storage.Record{Value: []byte("value"), Exists: true, Encoding: encoding}}
 		_, err := ConvertWrite(write)
 		require.Equal(t, encoding == storage.PlainString, err == nil)
-		_, err = DecodeFrame(field.AppendWrite(append(new(Frame).AppendTo(nil), 0), &write), 1)
+		_, err = DecodeFrame(keyvalue.AppendWrite(append(new(Frame).AppendTo(nil), 0), &write), 1)
 		require.Equal(t, encoding == storage.PlainString, err == nil)
 	}
 }

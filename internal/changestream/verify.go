@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/leasekv/leasekv/internal/core/lineage"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // GetTransientCursor is GetCurrentCursor for VerifyCursor: no node retains changes for the result.
@@ -25,7 +25,7 @@ func (c *Client) VerifyCursor(ctx context.Context, cursor *Cursor) error {
 // CheckEpochs returns an error if a forced recovery lies between start and c.
 func (c *Cursor) CheckEpochs(start *Cursor) error {
 	for rangeID, cursor := range c.Ranges {
-		if lineage.GetEpoch(cursor.Term) != lineage.GetEpoch(start.Ranges[rangeID].Term) {
+		if !topology.HaveSameEpoch(cursor.Term, start.Ranges[rangeID].Term) {
 			return fmt.Errorf("range %d has had a forced recovery, which may have discarded keys that this run wrote", rangeID)
 		}
 	}
@@ -36,7 +36,7 @@ func (c *Cursor) CheckEpochs(start *Cursor) error {
 // the latest terms, so a position that it does not confirm must at least be of the current epoch.
 func (r *reader) verifySnapshots(snapshots []OpenedSnapshot) error {
 	for _, opened := range snapshots {
-		if !opened.IsIncremental && lineage.GetEpoch(opened.Cursor.Term) != lineage.GetEpoch(r.cursor.Ranges[opened.Range].Term) {
+		if !opened.IsIncremental && !topology.HaveSameEpoch(opened.Cursor.Term, r.cursor.Ranges[opened.Range].Term) {
 			return fmt.Errorf("%w: range %d has had a forced recovery", ErrHistoryReplaced, opened.Range)
 		}
 		r.advanceCursor(opened.Range, opened.Cursor)

@@ -12,7 +12,7 @@ import (
 )
 
 // valuePackages define plain types and interfaces, which every layer may use.
-var valuePackages = []string{"base/clock", "base/cpucache", "base/wire", "cluster/topology", "storage"}
+var valuePackages = []string{"base/clock", "base/cpucache", "base/keyvalue", "base/wire", "cluster/topology", "storage"}
 
 // allowedImports orders the layers. The core cannot reach the engine or a policy, and a policy cannot reach the core.
 var allowedImports = map[string][]string{

@@ -15,6 +15,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/dev/diskfault"
 	"github.com/leasekv/leasekv/internal/dev/wan"
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/engine/runner"
@@ -76,7 +77,7 @@ type server struct {
 	changes     changeHistory
 	clock       *clock.Clock
 	emulator    *wan.Emulator
-	diskFaults  *disk.FaultInjector // nil without emulation.
+	diskFaults  *diskfault.Injector // nil without emulation.
 	transport   *transport.Transport
 	clients     *resp.Server
 	readDelay   readDelayProbe
@@ -109,7 +110,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	s.work.Fail = s.Fail
 	if options.Emulation != nil {
 		s.logger.Warn("fault injection is enabled: --emulate-wan delays peer traffic, and the admin port accepts network, disk and clock faults")
-		s.diskFaults = disk.NewFaultInjector(options.DataDirectory)
+		s.diskFaults = diskfault.NewInjector(options.DataDirectory)
 	}
 
 	// Resources are closed in reverse order. After a failure the disk may hang, so only the process's exit frees it.

@@ -37,25 +37,6 @@ func GetLaterPosition(first, second Position) Position {
 	return first
 }
 
-// Record is the state of one key.
-type Record struct {
-	Value []byte
-	// Version is the log index of the last write. For a key that does not exist it is the index of its
-	// tombstone, or the range's tombstone floor if there is none.
-	Version uint64
-	// ExpiresAt is in Unix milliseconds; zero means no expiry. A store never removes an expired key by itself.
-	ExpiresAt int64
-	Exists    bool
-	// Encoding is the format of Value. It is PlainString for a key that does not exist.
-	Encoding Encoding
-}
-
-// Write replaces the record of a key. A record that does not exist is stored as a tombstone.
-type Write struct {
-	Key []byte
-	Record
-}
-
 // RangeState describes the stored copy of a range.
 type RangeState struct {
 	// Applied is the last log entry whose writes, and those of all earlier entries, are stored.

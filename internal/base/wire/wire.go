@@ -118,3 +118,13 @@ func (r *Reader) readSlice(size int) []byte {
 	r.offset += size
 	return field
 }
+
+// ReadUvarintBelow fails the reader unless the value is below limit.
+func (r *Reader) ReadUvarintBelow(limit uint64) uint64 {
+	value := r.ReadUvarint()
+	if value >= limit {
+		r.Fail()
+		return 0
+	}
+	return value
+}

@@ -68,7 +68,7 @@ func NewFollower(leases Leases, log *changelog.Log, cursors []changestream.Progr
 	startTime := int64(math.MaxInt64)
 	for _, cursor := range cursors {
 		f.ranges[cursor.Range] = &followedRange{Progress: cursor}
-		if cursor.Index != 0 && cursor.GetPosition() != f.heads[cursor.Range] {
+		if cursor.Index != 0 && getPosition(cursor.RangeCursor) != f.heads[cursor.Range] {
 			startTime = min(startTime, cursor.CompleteTime.ConvertToTime().UnixNano())
 		}
 	}
@@ -137,7 +137,7 @@ func (f *Follower) ReadFrame() (_ *changestream.Frame, isRoundEnd bool, _ error)
 	for reader := wire.NewReader(f.records); reader.HasMore(); {
 		record := changelog.ReadRecord(&reader)
 		// Any other record is a duplicate, follows a gap, or belongs to another history.
-		if followed := f.ranges[record.Range]; followed != nil && followed.Index != 0 && followed.GetPosition() == record.GetPrevious() {
+		if followed := f.ranges[record.Range]; followed != nil && followed.Index != 0 && getPosition(followed.RangeCursor) == record.GetPrevious() {
 			if err := f.addRecord(followed, &record); err != nil {
 				return nil, false, fmt.Errorf("change history of range %d: %w", record.Range, err)
 			}
@@ -207,7 +207,7 @@ func (f *Follower) finishProofs() {
 			followed.Advance(progress.RangeCursor)
 		}
 		followed.failedRoundCount++
-		switch position := followed.GetPosition(); {
+		switch position := getPosition(followed.RangeCursor); {
 		case position == head && followed.provenTime > 0:
 			progress.CompleteTime, followed.failedRoundCount = followed.provenTime, 0
 			followed.Advance(progress.RangeCursor)

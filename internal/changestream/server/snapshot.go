@@ -59,7 +59,7 @@ func (s *Server) serveSnapshots(r *response) error {
 	for index, cursor := range r.request.Cursors {
 		opened := replica.Snapshot{Range: cursor.Range}
 		if _, isStored := proofs[index].GetState(); isStored {
-			opened = s.node.OpenSnapshot(cursor.Range, cursor.GetPosition())
+			opened = s.node.OpenSnapshot(cursor.Range, getPosition(cursor.RangeCursor))
 		}
 		if proofs[index].DescribeSnapshot(&header, opened); opened.Cursor != nil {
 			snapshots = append(snapshots, opened)
@@ -100,4 +100,8 @@ func (s *Server) sendRecords(r *response, opened replica.Snapshot, records []byt
 			records, scannedBytes = records[:0], 0
 		}
 	}
+}
+
+func getPosition(cursor changestream.RangeCursor) storage.Position {
+	return storage.Position{Term: cursor.Term, Index: cursor.Index}
 }

@@ -36,12 +36,7 @@ func ReadNodeID(reader *wire.Reader) topology.NodeID { return topology.NodeID(re
 
 // ReadEnum fails the reader unless the value is below count.
 func ReadEnum[Enum ~uint8 | ~uint16](reader *wire.Reader, count Enum) Enum {
-	value := reader.ReadUvarint()
-	if value >= uint64(count) {
-		reader.Fail()
-		return 0
-	}
-	return Enum(value)
+	return Enum(reader.ReadUvarintBelow(uint64(count)))
 }
 
 func AppendVoters(buffer []byte, voters []topology.NodeID) []byte {

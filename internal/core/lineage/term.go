@@ -6,13 +6,14 @@ package lineage
 
 import (
 	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/field"
 )
 
 // From its high bits, a term has an epoch, a counter and a nonce.
 const (
 	nonceBits  = 24
-	epochShift = 50
+	epochShift = topology.EpochShift
 )
 
 // Epoch counts the times at which an operator has resumed a range from one copy. Every term of an epoch is higher than

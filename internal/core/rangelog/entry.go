@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/base/keyvalue"
 	"github.com/leasekv/leasekv/internal/base/wire"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/field"
@@ -118,9 +119,9 @@ func EncodeCommand(request RequestID, when Schedule, reply []byte, writes []stor
 	data = binary.AppendUvarint(wire.AppendBytes(data, reply), uint64(len(writes)))
 	for index := range writes {
 		if kind == encodedCommandEntry {
-			data = field.AppendWriteWithEncoding(data, &writes[index])
+			data = keyvalue.AppendWriteWithEncoding(data, &writes[index])
 		} else {
-			data = field.AppendWrite(data, &writes[index])
+			data = keyvalue.AppendWrite(data, &writes[index])
 		}
 	}
 	return data
@@ -157,9 +158,9 @@ func DecodeEntry(position storage.Position, data []byte) (*Entry, error) {
 		e.Writes = slices.Grow(block.writes[:0], writeCount)[:writeCount]
 		for index := range e.Writes {
 			if hasEncodings {
-				e.Writes[index] = field.ReadWriteWithEncoding(&reader, position.Index)
+				e.Writes[index] = keyvalue.ReadWriteWithEncoding(&reader, position.Index)
 			} else {
-				e.Writes[index] = field.ReadWrite(&reader, position.Index)
+				e.Writes[index] = keyvalue.ReadWrite(&reader, position.Index)
 			}
 			e.Keys.addHash(HashKey(e.Writes[index].Key))
 		}

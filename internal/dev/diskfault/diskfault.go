@@ -1,4 +1,4 @@
-// Package diskfault names the faults that disk.FaultInjector emulates.
+// Package diskfault emulates failures of a disk.
 package diskfault
 
 import (

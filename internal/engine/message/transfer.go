@@ -2,6 +2,7 @@ package message
 
 import (
 	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/base/keyvalue"
 	"github.com/leasekv/leasekv/internal/base/wire"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/field"
@@ -72,7 +73,7 @@ type SnapshotChunk struct {
 
 // AddWrite copies write into the chunk.
 func (m *SnapshotChunk) AddWrite(write *storage.Write) {
-	m.writes = field.AppendWrite(wire.AppendUvarints(m.writes, write.Version), write)
+	m.writes = keyvalue.AppendWrite(wire.AppendUvarints(m.writes, write.Version), write)
 }
 
 // GetCost returns the share of the snapshot window that the chunk takes, which is about its size.
@@ -94,7 +95,7 @@ func (d *Decoder) ReadSnapshotChunk() (m *SnapshotChunk, writes []storage.Write)
 	}
 	list := wire.NewReader(m.writes)
 	for list.HasMore() {
-		writes = append(writes, field.ReadWrite(&list, list.ReadUvarint()))
+		writes = append(writes, keyvalue.ReadWrite(&list, list.ReadUvarint()))
 	}
 	if list.GetError() != nil {
 		d.RejectRecord()

@@ -7,8 +7,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/leasekv/leasekv/internal/base/keyvalue"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/core/field"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/storage"
@@ -81,7 +81,7 @@ func hashRecords(cursor storage.Cursor) (digest uint64, _ error) {
 			return digest, nil
 		}
 		if write.Exists {
-			buffer = field.AppendWrite(binary.AppendUvarint(buffer[:0], write.Version), &write)
+			buffer = keyvalue.AppendWrite(binary.AppendUvarint(buffer[:0], write.Version), &write)
 			digest += xxh3.Hash(buffer)
 		}
 	}

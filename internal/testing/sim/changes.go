@@ -216,7 +216,7 @@ func (r *changeReader) awaitProof(source *process, proof changeserver.Proof) {
 		r.schedule(r.leasePeriod/50, func() { r.awaitProof(source, proof) })
 	default:
 		source.callEngine(localSource, func() {
-			source.engine.GetEngine(r.Range).OpenSnapshot(r.Range, r.GetPosition(), func(opened replica.Snapshot) { r.readSnapshot(opened, proof) })
+			source.engine.GetEngine(r.Range).OpenSnapshot(r.Range, storage.Position{Term: r.Term, Index: r.Index}, func(opened replica.Snapshot) { r.readSnapshot(opened, proof) })
 		})
 	}
 }

@@ -265,7 +265,7 @@ var mutations = []mutation{
 	{"r7-copy-cleared-beside-own-log", "engine/replica/snapshot_install.go", "if r.commitFromOwnLog(position) {", "if false {"},
 	{"r7-appends-without-copy", "engine/replica/raft_message.go", "r.canExtendLog() && r.hasDurableIndex(r.replacementIndex) || hasStartedWithoutCopy", "(true || hasStartedWithoutCopy)"},
 	{"r7-restart-forgets-cleared-copy", "engine/replica/snapshot_install.go", "if r.voter != nil && r.hasHadCopy {", "if false {"},
-	{"r7-snapshot-drops-encoding", "engine/message/transfer.go", "m.writes = field.AppendWrite(", "write.Encoding = storage.PlainString\nm.writes = field.AppendWrite("},
+	{"r7-snapshot-drops-encoding", "engine/message/transfer.go", "m.writes = keyvalue.AppendWrite(", "write.Encoding = storage.PlainString\nm.writes = keyvalue.AppendWrite("},
 	{"r7-chunk-gap-ignored", "engine/replica/snapshot_install.go", " || chunk.Sequence != s.snapshotSequence {", " {"},
 	{"r7-divergence-not-repaired", "engine/replica/snapshot_digest.go", "if other != own {", "if other != own && false {"},
 

@@ -1,4 +1,4 @@
-package disk
+package diskfault
 
 import (
 	"errors"
@@ -9,10 +9,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/dev/diskfault"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
-func createFile(t *testing.T, fileSystem FileSystem, directory string) File {
+func createFile(t *testing.T, fileSystem disk.FileSystem, directory string) disk.File {
 	t.Helper()
 	file, err := fileSystem.OpenFile(filepath.Join(directory, "file"), os.O_CREATE)
 	if err != nil {
@@ -29,20 +29,20 @@ func TestFaultsAffectWritesAndSyncs(t *testing.T) {
 		writeTime, syncTime time.Duration // Since the start of the fault.
 		size                int64
 	}
-	for fault, expected := range map[diskfault.Fault]outcome{
-		diskfault.None:      {size: 4},
-		diskfault.Slow:      {size: 4, syncTime: slowSyncDelay},
-		diskfault.Stalled:   {size: 4, syncTime: faultDuration},
-		diskfault.Hung:      {size: 4, writeTime: faultDuration, syncTime: faultDuration},
-		diskfault.Full:      {size: 2, writeErr: syscall.ENOSPC},
-		diskfault.SyncError: {size: 4, syncErr: syscall.EIO},
+	for fault, expected := range map[Fault]outcome{
+		None:      {size: 4},
+		Slow:      {size: 4, syncTime: slowSyncDelay},
+		Stalled:   {size: 4, syncTime: faultDuration},
+		Hung:      {size: 4, writeTime: faultDuration, syncTime: faultDuration},
+		Full:      {size: 2, writeErr: syscall.ENOSPC},
+		SyncError: {size: 4, syncErr: syscall.EIO},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			directory, start := t.TempDir(), time.Now()
-			injector := NewFaultInjector(directory)
+			injector := NewInjector(directory)
 			file, otherFile := createFile(t, injector, directory), createFile(t, injector, t.TempDir())
 			injector.SetFault(fault)
-			defer time.AfterFunc(faultDuration, func() { injector.SetFault(diskfault.None) }).Stop()
+			defer time.AfterFunc(faultDuration, func() { injector.SetFault(None) }).Stop()
 			if _, err := otherFile.WriteAt([]byte("data"), 0); errors.Join(err, otherFile.SyncData()) != nil || time.Since(start) > 0 {
 				t.Errorf("fault %q affects a file outside its directory", fault)
 			}
@@ -61,7 +61,7 @@ func TestFaultsAffectWritesAndSyncs(t *testing.T) {
 			}
 		})
 	}
-	if diskfault.Fault("broken").Validate() == nil {
+	if Fault("broken").Validate() == nil {
 		t.Error(`fault "broken" is valid, expected an error`)
 	}
 }

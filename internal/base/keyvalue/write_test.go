@@ -1,4 +1,4 @@
-package field
+package keyvalue
 
 import (
 	"testing"
@@ -6,14 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/base/wire"
-	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // Replicas of different releases compare digests of these bytes.
 func TestPlainWriteHasReleasedFormat(t *testing.T) {
-	write := storage.Write{Key: []byte("k"), Record: storage.Record{Value: []byte("v"), ExpiresAt: 5, Exists: true}}
+	write := Write{Key: []byte("k"), Record: Record{Value: []byte("v"), ExpiresAt: 5, Exists: true}}
 	require.Equal(t, "\x01k\x06\x01v", string(AppendWrite(nil, &write)))
-	require.Equal(t, "\x01k\x00", string(AppendWrite(nil, &storage.Write{Key: write.Key})))
+	require.Equal(t, "\x01k\x00", string(AppendWrite(nil, &Write{Key: write.Key})))
 }
 
 func FuzzWriteRoundTrip(f *testing.F) {
@@ -22,8 +21,8 @@ func FuzzWriteRoundTrip(f *testing.F) {
 		f.Add([]byte{}, []byte{}, uint32(0), encoding)
 	}
 	f.Fuzz(func(t *testing.T, key, value []byte, expiresAt uint32, encoding byte) {
-		write := storage.Write{Key: append([]byte{}, key...), Record: storage.Record{
-			Value: append([]byte{}, value...), Version: 7, ExpiresAt: int64(expiresAt), Exists: true, Encoding: storage.Encoding(encoding),
+		write := Write{Key: append([]byte{}, key...), Record: Record{
+			Value: append([]byte{}, value...), Version: 7, ExpiresAt: int64(expiresAt), Exists: true, Encoding: Encoding(encoding),
 		}}
 		encoded := AppendWrite(nil, &write)
 		reader := wire.NewReader(encoded)
@@ -33,6 +32,6 @@ func FuzzWriteRoundTrip(f *testing.F) {
 
 		reader = wire.NewReader(encoded)
 		readWriteBody(&reader, 7) // This is the decoder of cluster version 8.
-		require.Equal(t, write.Encoding == storage.PlainString, reader.GetError() == nil)
+		require.Equal(t, write.Encoding == PlainString, reader.GetError() == nil)
 	})
 }

@@ -1,4 +1,4 @@
-package disk
+package diskfault
 
 import (
 	"errors"
@@ -9,37 +9,37 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/dev/diskfault"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 const slowSyncDelay = 300 * time.Millisecond
 
-// FaultInjector is the operating system's file system, with a diskfault.Fault on the files below one directory.
-type FaultInjector struct {
-	OS
+// Injector is the operating system's file system, with a Fault on the files below one directory.
+type Injector struct {
+	disk.OS
 	pathPrefix string
 
 	mutex         sync.Mutex
 	faultChanged  sync.Cond
-	fault         diskfault.Fault
+	fault         Fault
 	hasFailedSync bool
 }
 
 type faultyFile struct {
-	File
-	injector *FaultInjector
+	disk.File
+	injector *Injector
 	path     string
 }
 
-// NewFaultInjector returns an injector with diskfault.None for the files below directory.
-func NewFaultInjector(directory string) *FaultInjector {
-	injector := &FaultInjector{pathPrefix: filepath.Clean(directory) + string(filepath.Separator)}
+// NewInjector returns an injector with None for the files below directory.
+func NewInjector(directory string) *Injector {
+	injector := &Injector{pathPrefix: filepath.Clean(directory) + string(filepath.Separator)}
 	injector.faultChanged.L = &injector.mutex
 	return injector
 }
 
 // SetFault replaces the fault, also for the files that are open.
-func (i *FaultInjector) SetFault(fault diskfault.Fault) {
+func (i *Injector) SetFault(fault Fault) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if fault != i.fault {
@@ -49,14 +49,14 @@ func (i *FaultInjector) SetFault(fault diskfault.Fault) {
 }
 
 // GetFault returns the current fault.
-func (i *FaultInjector) GetFault() diskfault.Fault {
+func (i *Injector) GetFault() Fault {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	return i.fault
 }
 
-// OpenFile implements FileSystem.
-func (i *FaultInjector) OpenFile(path string, flags int) (File, error) {
+// OpenFile implements disk.FileSystem.
+func (i *Injector) OpenFile(path string, flags int) (disk.File, error) {
 	file, err := i.OS.OpenFile(path, flags)
 	if err != nil || !strings.HasPrefix(path, i.pathPrefix) {
 		return file, err
@@ -65,15 +65,15 @@ func (i *FaultInjector) OpenFile(path string, flags int) (File, error) {
 }
 
 // waitForDisk blocks while the fault does, and returns the fault that applies to the operation.
-func (i *FaultInjector) waitForDisk(isSync bool) diskfault.Fault {
+func (i *Injector) waitForDisk(isSync bool) Fault {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	for i.fault == diskfault.Hung || i.fault == diskfault.Stalled && isSync {
+	for i.fault == Hung || i.fault == Stalled && isSync {
 		i.faultChanged.Wait()
 	}
-	if i.fault == diskfault.SyncError && isSync {
+	if i.fault == SyncError && isSync {
 		if i.hasFailedSync {
-			return diskfault.None
+			return None
 		}
 		i.hasFailedSync = true
 	}
@@ -81,7 +81,7 @@ func (i *FaultInjector) waitForDisk(isSync bool) diskfault.Fault {
 }
 
 func (f faultyFile) WriteAt(data []byte, offset int64) (int, error) {
-	if f.injector.waitForDisk(false) != diskfault.Full {
+	if f.injector.waitForDisk(false) != Full {
 		return f.File.WriteAt(data, offset)
 	}
 	byteCount, err := f.File.WriteAt(data[:len(data)/2], offset)
@@ -94,9 +94,9 @@ func (f faultyFile) SyncData() error { return f.runSync(f.File.SyncData) }
 
 func (f faultyFile) runSync(syncFile func() error) error {
 	switch f.injector.waitForDisk(true) {
-	case diskfault.Slow:
+	case Slow:
 		time.Sleep(slowSyncDelay)
-	case diskfault.SyncError:
+	case SyncError:
 		return &fs.PathError{Op: "fdatasync", Path: f.path, Err: syscall.EIO}
 	}
 	return syncFile()

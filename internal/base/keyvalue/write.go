@@ -1,10 +1,9 @@
-package field
+package keyvalue
 
 import (
 	"encoding/binary"
 
 	"github.com/leasekv/leasekv/internal/base/wire"
-	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // encodingMarker takes the position of the key length, and precedes the result of AppendWriteWithEncoding. No message is
@@ -12,15 +11,15 @@ import (
 const encodingMarker = 1<<35 - 1
 
 // AppendWrite encodes a write without its version.
-func AppendWrite(buffer []byte, write *storage.Write) []byte {
-	if write.Encoding != storage.PlainString {
+func AppendWrite(buffer []byte, write *Write) []byte {
+	if write.Encoding != PlainString {
 		return AppendWriteWithEncoding(binary.AppendUvarint(buffer, encodingMarker), write)
 	}
 	return appendWriteBody(buffer, write)
 }
 
 // ReadWrite decodes the result of AppendWrite.
-func ReadWrite(reader *wire.Reader, version uint64) storage.Write {
+func ReadWrite(reader *wire.Reader, version uint64) Write {
 	if lookahead := *reader; lookahead.ReadUvarint() == encodingMarker {
 		*reader = lookahead
 		return ReadWriteWithEncoding(reader, version)
@@ -29,20 +28,20 @@ func ReadWrite(reader *wire.Reader, version uint64) storage.Write {
 }
 
 // AppendWriteWithEncoding is AppendWrite for a format in which every write has an encoding byte, and so needs no marker.
-func AppendWriteWithEncoding(buffer []byte, write *storage.Write) []byte {
+func AppendWriteWithEncoding(buffer []byte, write *Write) []byte {
 	return appendWriteBody(append(buffer, byte(write.Encoding)), write)
 }
 
 // ReadWriteWithEncoding decodes the result of AppendWriteWithEncoding.
-func ReadWriteWithEncoding(reader *wire.Reader, version uint64) storage.Write {
-	encoding, write := storage.Encoding(reader.ReadUint8()), readWriteBody(reader, version)
+func ReadWriteWithEncoding(reader *wire.Reader, version uint64) Write {
+	encoding, write := Encoding(reader.ReadUint8()), readWriteBody(reader, version)
 	if write.Exists {
 		write.Encoding = encoding
 	}
 	return write
 }
 
-func appendWriteBody(buffer []byte, write *storage.Write) []byte {
+func appendWriteBody(buffer []byte, write *Write) []byte {
 	buffer = wire.AppendBytes(buffer, write.Key)
 	if !write.Exists {
 		return append(buffer, 0)
@@ -50,8 +49,8 @@ func appendWriteBody(buffer []byte, write *storage.Write) []byte {
 	return wire.AppendBytes(binary.AppendUvarint(buffer, uint64(write.ExpiresAt)+1), write.Value)
 }
 
-func readWriteBody(reader *wire.Reader, version uint64) storage.Write {
-	write := storage.Write{Key: reader.ReadBytes(), Record: storage.Record{Version: version}}
+func readWriteBody(reader *wire.Reader, version uint64) Write {
+	write := Write{Key: reader.ReadBytes(), Record: Record{Version: version}}
 	if expiry := reader.ReadUvarint(); expiry != 0 {
 		write.Exists, write.ExpiresAt, write.Value = true, int64(expiry-1), reader.ReadBytes()
 	}
