@@ -11,7 +11,7 @@ import (
 
 // The client shares with the server only the formats of commands, of cluster.toml, of credentials and of changes.
 const allowedPackages = `^(client|internal/(base/.*|redis/(protocol|routing|slotmap|glob|hashvalue)|cluster/(topology|config|security)|` +
-	`changestream|admin/adminhttp|storage/disk))$`
+	`changestream|admin/adminhttp))$`
 
 func TestClientImportsNoPartOfTheServer(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".").Output()

@@ -13,10 +13,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/base/textfile"
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/datatools/jsonlines"
-	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 const (

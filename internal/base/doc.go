@@ -3,5 +3,5 @@
 //   - Time: clock (elapsed time, and wall time with an error bound), timer, retry.
 //   - Sockets: eventloop.
 //   - Memory: bufferpool, cpucache, heapfault.
-//   - Encodings and files: wire, keyvalue, textfile, revocation, logqueue.
+//   - Encodings and files: wire, keyvalue, disk, textfile, revocation, logqueue.
 package base

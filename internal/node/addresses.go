@@ -11,9 +11,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/network/peersocket"
-	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 // addressesFileName is the file in the data directory that has the last addresses of each host name. It is a cache.

@@ -14,12 +14,12 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/capacity"
 	"github.com/leasekv/leasekv/internal/storage/datadir"
-	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 const (

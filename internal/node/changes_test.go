@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage/datadir"
-	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 // followPeerRetention can run before the start has created the slot map.

@@ -4,8 +4,8 @@ import (
 	"encoding/json"
 	"os"
 
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/redis/resp"
-	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 // cursorTagsFileName is the file in the data directory that holds the resp.CursorTags. The node serves without it.

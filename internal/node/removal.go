@@ -7,9 +7,9 @@ import (
 	"io/fs"
 	"os"
 
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/network/transport"
-	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 // removalFileName is the file in the data directory that holds a transport.Removal.

@@ -4,6 +4,6 @@
 //
 //   - logstore is the Store on disk, and wal the Log; memory has both for the simulator. storagetest checks all of
 //     them, and logstate defines a LogUpdate's effect.
-//   - datadir owns the data directory, disk and inode the access to files, and capacity the limits.
+//   - datadir owns the data directory, inode the identity of files, and capacity the limits.
 //   - storebench measures a store.
 package storage

@@ -17,9 +17,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/base/wire"
 	"github.com/leasekv/leasekv/internal/storage"
-	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 const (

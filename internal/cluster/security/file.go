@@ -10,9 +10,9 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/base/revocation"
 	"github.com/leasekv/leasekv/internal/base/textfile"
-	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 // fileSystem receives every change of a credentials directory. A test replaces it.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/base/disk"
 )
 
 // syncRecorder records the names in each directory at its last sync, until a rename changes the directory.

@@ -14,9 +14,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/base/revocation"
 	"github.com/leasekv/leasekv/internal/base/textfile"
-	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 // ErrCannotRevoke marks the errors of a directory that lacks the CA key or the node's certificates.

@@ -16,9 +16,9 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/base/textfile"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 const usersFormatVersion = 1

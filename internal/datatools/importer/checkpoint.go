@@ -10,9 +10,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/base/textfile"
 	"github.com/leasekv/leasekv/internal/changestream"
-	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 // restartAdvice ends the error of a checkpoint that does not apply.

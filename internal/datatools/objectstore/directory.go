@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/base/retry"
-	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 const lockTimeout, lockPollInterval = 30 * time.Second, 5 * time.Millisecond

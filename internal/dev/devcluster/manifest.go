@@ -21,8 +21,8 @@ import (
 	"path/filepath"
 
 	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/cluster/security"
-	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/base/disk"
 )
 
 // loadIdentity has everything on which the meaning of a checkpoint's index depends.

@@ -3,9 +3,9 @@ package logstore
 import (
 	"iter"
 
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
-	"github.com/leasekv/leasekv/internal/storage/disk"
 	"github.com/leasekv/leasekv/internal/storage/logstore/index"
 	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )

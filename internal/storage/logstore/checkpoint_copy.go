@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 

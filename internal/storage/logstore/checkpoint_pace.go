@@ -1,7 +1,7 @@
 package logstore
 
 import (
-	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/storage/logstore/index"
 )
 

@@ -11,8 +11,8 @@ import (
 	"github.com/dchest/siphash"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/storage"
-	"github.com/leasekv/leasekv/internal/storage/disk"
 	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/base/disk"
 )
 
 // A disk serves no read while it discards freed blocks, so large files are truncated in steps before their last close.

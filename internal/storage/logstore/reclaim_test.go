@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/storage"
-	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 // newHarnessWithLargeVictim has a collectable segment whose only live record is that of key 0.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/base/disk"
 )
 
 const retainedName = "store.corrupt"

@@ -3,7 +3,7 @@ package logstore
 import (
 	"slices"
 
-	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 

@@ -4,8 +4,8 @@ import (
 	"io"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/base/timer"
-	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 // With one processor, no request is read from the network while the store works, or until the runtime notices that a

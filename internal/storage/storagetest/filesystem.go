@@ -11,7 +11,7 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/base/disk"
 )
 
 // sectorBytes is the unit in which a crash keeps or loses unsynced data. It is small, so that records are torn.

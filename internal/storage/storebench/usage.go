@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/base/disk"
 )
 
 var processStart = time.Now()

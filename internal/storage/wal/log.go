@@ -12,9 +12,9 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
-	"github.com/leasekv/leasekv/internal/storage/disk"
 	"github.com/leasekv/leasekv/internal/storage/logstate"
 	"github.com/leasekv/leasekv/internal/storage/wal/restorecheck"
 )

@@ -8,7 +8,7 @@ import (
 	"errors"
 	"path/filepath"
 
-	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/base/disk"
 )
 
 // Checker records the identity of one log's files, and compares it at the next start. One goroutine uses it at a time.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/base/disk"
 )
 
 // A restore over the existing files keeps their inodes, and may restore their modification times. So the log directory and the
