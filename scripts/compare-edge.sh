@@ -22,7 +22,7 @@ stop_servers() {
   { if ((${#job_ids[@]} > 0)); then kill -KILL "${job_ids[@]}" || true; fi && wait; } 2>/dev/null
   rm -rf "${directory:?}"/*
 }
-trap 'stop_servers; rm -rf "$directory" "$binaries"' EXIT
+trap '(($? == 0)) || tail -n 5 "$directory"/*.log >&2 || true; stop_servers; rm -rf "$directory" "$binaries"' EXIT
 
 create_config() {
   cat >topology.json <<EOF
@@ -43,6 +43,7 @@ start_leasekv() {
   taskset -c "$EDGE_CPUS" "${serve[@]}" --node=tokyo-0 --data-dir=tokyo-0 --runtime-dir="$PWD/run-tokyo-0" &>tokyo-0.log &
   edge_id=$!
   "$server" bootstrap >/dev/null
+  timeout 60 sh -c 'until "$0" status | grep -q "^4 of 4 nodes are ready"; do sleep 0.5; done' "$server"
   write_addresses=$edge_address # One site of 40 originates a fortieth of the writes.
   for index in {0..38}; do write_addresses+=,127.0.0.1:$((BASE_PORT + index % 3)); done
 }
