@@ -144,6 +144,8 @@ type Engine struct {
 	repeatedReadCount atomic.Uint64
 	replicas          []atomic.Pointer[replica] // Indexed by range; allocated on first use.
 
+	hasFrequentClockWaits atomic.Bool
+
 	replicaList []*replica
 	filters     []duplicateFilter // Indexed by range.
 	memberships rangelog.MembershipPool

@@ -3,7 +3,6 @@
 package sim
 
 import (
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -58,12 +57,4 @@ func TestReadsThroughOneFault(t *testing.T) {
 			describeQuantiles(group, func(e *episode) time.Duration { return e.slowestRead }),
 			describeQuantiles(group, func(e *episode) time.Duration { return e.slowestWrite }))
 	}
-}
-
-func (f *timingRun) measureMedianWrite() time.Duration {
-	measured := &episode{touched: f.current.touched}
-	f.current = measured
-	f.runFor(1500 * time.Millisecond)
-	slices.Sort(measured.writeLatencies)
-	return measured.writeLatencies[len(measured.writeLatencies)/2]
 }
