@@ -12,7 +12,6 @@ import (
 
 	"github.com/leasekv/leasekv/internal/admin/status"
 	"github.com/leasekv/leasekv/internal/dev/diskfault"
-	"github.com/leasekv/leasekv/internal/engine/policy"
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/engine/settingssync"
 	"github.com/leasekv/leasekv/internal/redis/command"
@@ -87,24 +86,13 @@ func (s *server) startHealthChecks() (func() error, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	ages := map[status.ProblemKind]int{}
 	var group sync.WaitGroup
-	var clockWaits policy.ClockWaitDetector
-	group.Go(func() {
-		runPeriodically(ctx, healthInterval, func() {
-			s.reportClockWaits(&clockWaits)
-			s.logProblems(ages)
-		})
-	})
+	group.Go(func() { runPeriodically(ctx, healthInterval, func() { s.logProblems(ages) }) })
 	go runPeriodically(ctx, diskProbeInterval, func() { // The stop does not wait for a disk that hangs.
 		for s.probeDisk() > status.SlowSyncMs*time.Millisecond && ctx.Err() == nil {
 			time.Sleep(healthInterval)
 		}
 	})
 	return func() error { cancel(); group.Wait(); return nil }, nil
-}
-
-func (s *server) reportClockWaits(detector *policy.ClockWaitDetector) {
-	engines := s.getEngines()
-	engines.SetFrequentClockWaits(detector.DetectFrequentWaits(s.ReadElapsedTime(), s.clients.GetLocalReadCount(), engines.GetRepeatedReadCount()))
 }
 
 // runPeriodically calls action after each interval, until ctx ends.

@@ -49,17 +49,14 @@ type HolderReport struct {
 	SnapshotBytes, FeedOffset uint64
 	// ClockSentAt starts a clock exchange. Unlike other instants, it keeps its nanoseconds.
 	ClockSentAt clock.Instant
-	// HasFrequentClockWaits asks the leader for the coarse grid. Release b1d367f omits it.
-	HasFrequentClockWaits bool
 }
 
 // AppendTo appends the record.
 func (m HolderReport) AppendTo(buffer []byte) []byte {
-	buffer, offset := beginRecord(buffer, HolderReportKind, 0, m.RankIncrease,
+	return appendRecord(buffer, HolderReportKind, 0, m.RankIncrease,
 		field.EncodeDuration(m.GrantDuration), field.EncodeDuration(m.RoundTrip), field.EncodeDuration(m.Lead),
 		wire.EncodeBool(m.IsLagging), wire.EncodeBool(m.HasLease), wire.EncodeBool(m.IsCongested),
 		m.Demand, m.SnapshotBytes, m.FeedOffset, uint64(m.ClockSentAt))
-	return finishWithOptionalNumber(buffer, offset, wire.EncodeBool(m.HasFrequentClockWaits))
 }
 
 // ReadHolderReport decodes the current record.
@@ -69,7 +66,6 @@ func (d *Decoder) ReadHolderReport() HolderReport {
 		RankIncrease: r.ReadUvarint(), GrantDuration: field.ReadDuration(r), RoundTrip: field.ReadDuration(r), Lead: field.ReadDuration(r),
 		IsLagging: r.ReadBool(), HasLease: r.ReadBool(), IsCongested: r.ReadBool(),
 		Demand: r.ReadUvarint(), SnapshotBytes: r.ReadUvarint(), FeedOffset: r.ReadUvarint(), ClockSentAt: clock.Instant(r.ReadUvarint()),
-		HasFrequentClockWaits: d.readOptionalNumber() != 0,
 	}
 }
 

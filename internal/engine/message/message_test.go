@@ -43,7 +43,7 @@ func listSamples() []sample {
 	chunk.AddWrite(&storage.Write{Key: []byte("a"), Record: storage.Record{Value: large, Version: 6, Exists: true}})
 	return []sample{
 		newSample(LeaseRequest{1, 2, 3 * millisecond, 4 * millisecond, 5}, (*Decoder).ReadLeaseRequest),
-		newSample(HolderReport{1, 2 * time.Second, 3 * time.Second, 4 * time.Second, true, false, true, 5, 6, 7, 8, true}, (*Decoder).ReadHolderReport),
+		newSample(HolderReport{1, 2 * time.Second, 3 * time.Second, 4 * time.Second, true, false, true, 5, 6, 7, 8}, (*Decoder).ReadHolderReport),
 		newSample(PromiseTime{VisibleAt: 9e6, MaxWait: 2e6}, func(d *Decoder) PromiseTime { return PromiseTime(d.ReadPromiseTime()) }),
 		newSample(Space{WriteBytes: 1 << 20, DeletionBytes: 5 << 20, IsPaused: true}, (*Decoder).ReadSpace),
 		newSample(Refusal{rangelog.RequestID{Origin: 7, Sequence: 9}, Shortage{Node: 3, Resource: 1, IsTransient: true}}, (*Decoder).ReadRefusal),

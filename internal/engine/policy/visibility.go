@@ -14,8 +14,6 @@ const MaxVisibilityGrid = 48 * time.Millisecond
 type LeadReports struct {
 	holderCount, measuredCount int
 	maxLead, maxGrantDuration  time.Duration
-	// HasFrequentClockWaits is set if the ClockWaitDetector of any holder says so.
-	HasFrequentClockWaits bool
 }
 
 // AddHolder adds a holder's report. lead is zero if the holder has not measured it yet.
@@ -44,19 +42,13 @@ func GetBatchingDelay(flushInterval time.Duration) time.Duration { return 3 * fl
 type VisibilityScheduler struct {
 	lead, grid  time.Duration
 	nextBatchAt clock.Instant
-	isCoarse    bool
 }
 
 // GetLead returns the least time from a proposal to its visibility.
 func (s *VisibilityScheduler) GetLead() time.Duration { return s.lead }
 
-// GetGrid returns the longest step to which visibility times are rounded up.
-func (s *VisibilityScheduler) GetGrid() time.Duration {
-	if s.isCoarse {
-		return 2 * s.grid
-	}
-	return s.grid
-}
+// GetGrid returns the step to which visibility times are rounded up.
+func (s *VisibilityScheduler) GetGrid() time.Duration { return s.grid }
 
 // GetNextBatchTime returns when the writes that OpenBatch has held back are due.
 func (s *VisibilityScheduler) GetNextBatchTime() clock.Instant { return s.nextBatchAt }
@@ -76,7 +68,6 @@ func (s *VisibilityScheduler) UpdateLead(reports LeadReports, inputs LeadInputs,
 	if !inputs.CoversExpiry {
 		lead = min(lead+inputs.OverloadMargin, timing.GetMaxLead())
 	}
-	s.isCoarse = reports.HasFrequentClockWaits && !inputs.IsFailoverRecent
 	// A batch is proposed half a flush interval before its lead begins.
 	s.lead = max(min(lead, inputs.MaxAnswerableLead)-inputs.FlushInterval/2, 0) + time.Millisecond
 	for s.grid = MaxVisibilityGrid; s.grid > time.Millisecond && s.grid > s.lead/2; {

@@ -42,21 +42,6 @@ func (e *Engine) GetKeysClockWait(rangeID topology.RangeID, keys [][]byte) (dela
 // RecordRepeatedRead counts a read that has waited for the clock without RepeatLocalRead. The status sums the shards' counts.
 func (s EngineSet) RecordRepeatedRead() { s[0].repeatedReadCount.Add(1) }
 
-// GetRepeatedReadCount returns the number of reads that have waited only for the clock.
-func (s EngineSet) GetRepeatedReadCount() (count uint64) {
-	for _, e := range s {
-		count += e.repeatedReadCount.Load()
-	}
-	return count
-}
-
-// SetFrequentClockWaits makes the next renewals tell the leaders the result of a policy.ClockWaitDetector.
-func (s EngineSet) SetFrequentClockWaits(isFrequent bool) {
-	for _, e := range s {
-		e.hasFrequentClockWaits.Store(isFrequent)
-	}
-}
-
 // RepeatLocalRead returns the reply of ReadLocal after the delay of GetClockWait, or nil. It is safe for concurrent use.
 func (e *Engine) RepeatLocalRead(request *command.Request) []byte {
 	records := make([]storage.Record, len(request.Keys))

@@ -144,8 +144,6 @@ type Engine struct {
 	repeatedReadCount atomic.Uint64
 	replicas          []atomic.Pointer[replica] // Indexed by range; allocated on first use.
 
-	hasFrequentClockWaits atomic.Bool
-
 	replicaList []*replica
 	filters     []duplicateFilter // Indexed by range.
 	memberships rangelog.MembershipPool

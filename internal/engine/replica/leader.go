@@ -45,7 +45,6 @@ type leader struct {
 	isBestPossible bool // No other voter should lead, as of the last change of any peer.
 	// awaitedFollowers have been sent a heartbeat since their last response to one.
 	awaitedFollowers map[topology.NodeID]bool
-	recentWrites     policy.RecentWrites
 }
 
 // proposedBatch counts entries against the node's limit until they are released.

@@ -59,7 +59,6 @@ func (e *Engine) updateLead() {
 	for _, p := range e.peerList {
 		if s := p.voterStream; s != nil && s.isGranted && !s.exclusion.IsExcluded() {
 			reports.AddHolder(s.lead, s.grantDuration)
-			reports.HasFrequentClockWaits = reports.HasFrequentClockWaits || s.hasFrequentClockWaits
 		}
 	}
 	e.scheduler.visibility.UpdateLead(reports, policy.LeadInputs{
@@ -138,11 +137,6 @@ func (e *Engine) scheduleWrite(l *leader, request *command.Request, lead time.Du
 		return rangelog.Schedule{}
 	}
 	visibleAt := e.scheduler.visibility.GetNextVisibleAt(e.clock.wall, lead)
-	if e.scheduler.visibility.IsCoarse() {
-		for _, key := range request.Keys {
-			visibleAt = e.scheduler.visibility.CoarsenVisibleAt(visibleAt, uint64(rangelog.HashKey(key)), &l.recentWrites)
-		}
-	}
 	if l.lastVisibleAt < visibleAt+int64(e.timing.GetMaxLead()) {
 		visibleAt = max(visibleAt, l.lastVisibleAt)
 	}

@@ -111,7 +111,6 @@ func (e *Engine) buildHolderReport(p *peer) message.HolderReport {
 		RankIncrease: s.ranks.encodeRank(e.cluster), RoundTrip: p.roundTrip.GetEstimate(), Lead: p.lead.GetEstimate(),
 		IsLagging: e.healthMonitor.isLagging, HasLease: e.holder.HasLease(e.clock.now), IsCongested: e.congestionMonitor.isCongested, Demand: uint64(p.window.getDemand()),
 		SnapshotBytes: e.confirmSnapshotBytes(s), FeedOffset: s.feedOffset, ClockSentAt: e.options.Clock.Read().Elapsed,
-		HasFrequentClockWaits: e.hasFrequentClockWaits.Load(),
 	}
 	if e.healthMonitor.drainStartedAt == 0 && p.subscribedRangeCount > 0 {
 		report.GrantDuration = e.options.PolicyOverride.ApplyToDuration(e.leases.grantDuration, e.timing.Period)

@@ -42,7 +42,6 @@ type voterStream struct {
 	grantDuration, roundTrip, lead   time.Duration
 	demand                           policy.Cost // Its writes in progress or waiting for this leader.
 	isLagging, isCongested, hasLease bool
-	hasFrequentClockWaits            bool
 	pauses                           policy.PauseReport
 	slowness                         policy.Slowness
 
@@ -239,7 +238,6 @@ func (e *Engine) receiveHolderReport(s *voterStream, report message.HolderReport
 	s.slowness = policy.Slowness{}
 	s.clockRequest = clockRequest{sentAt: report.ClockSentAt, atArrival: e.options.Clock.Read()}
 	s.roundTrip, s.lead, s.isLagging = report.RoundTrip, report.Lead, report.IsLagging
-	s.hasFrequentClockWaits = report.HasFrequentClockWaits
 	s.hasLease, s.isCongested, s.demand = report.HasLease, report.IsCongested, policy.Cost(report.Demand)
 	s.needsReport = true
 	e.requestFlush()

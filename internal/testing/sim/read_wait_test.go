@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -57,4 +58,12 @@ func TestReadsThroughOneFault(t *testing.T) {
 			describeQuantiles(group, func(e *episode) time.Duration { return e.slowestRead }),
 			describeQuantiles(group, func(e *episode) time.Duration { return e.slowestWrite }))
 	}
+}
+
+func (f *timingRun) measureMedianWrite() time.Duration {
+	measured := &episode{touched: f.current.touched}
+	f.current = measured
+	f.runFor(1500 * time.Millisecond)
+	slices.Sort(measured.writeLatencies)
+	return measured.writeLatencies[len(measured.writeLatencies)/2]
 }

@@ -150,11 +150,3 @@ func (f *timingRun) sendCommands() {
 		})
 	})
 }
-
-func (f *timingRun) measureMedianWrite() time.Duration {
-	measured := &episode{touched: f.current.touched}
-	f.current = measured
-	f.runFor(1500 * time.Millisecond)
-	slices.Sort(measured.writeLatencies)
-	return measured.writeLatencies[len(measured.writeLatencies)/2]
-}
