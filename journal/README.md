@@ -8,6 +8,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [Choice of protocol](choice-of-protocol.md)
 - [Scheduled visibility](scheduled-visibility.md)
 - [The visibility grid and the check p99](visibility-grid.md)
+- [A coarse grid for hot keys (not adopted)](coarse-grid.md)
 - [Postponed visibility](postponed-visibility.md)
 - [Who evaluates the release rule](release-by-every-voter.md)
 - [The time of a failover](failover.md)
@@ -90,6 +91,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 ## Speed and measurements
 
 - [The read path](read-path.md)
+- [Event loops for clients](event-loops.md)
 - [CPU cost of the engine](engine-cost.md)
 - [Several engines in a node](shards.md)
 - [The load generator](load-generator.md)

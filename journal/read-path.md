@@ -6,6 +6,8 @@ from a shared 32-core EPYC virtual machine with heavy steal, on which one test v
 
 ## Design
 
+On Linux, [event loops](event-loops.md) have since replaced the goroutine per connection.
+
 One goroutine per connection stays inside one `RawConn.Read` callback, and makes non-blocking system calls. It borrows its
 buffers from a pool while it has input. A local read takes no lock and allocates nothing, with users too. `TCP_INQ` and
 `RawSyscall` gained nothing beyond noise.
