@@ -81,3 +81,5 @@ The CPU time of a write did not change: 6.9 to 11.6 µs with collection, against
 | Clearing a range, opening a cursor | The range's keys; its pages | Other writes to the store, but no read |
 | A repair's search for the entry, and for its neighbors | The range's keys; all keys | That repair, and collection if it met the damage |
 | Replay of one range | Its share of the tail, on one CPU | The start |
+
+With 8 million keys under one hash tag, 2,000 checks and 1,000 writes a second, check p99 was 1.1 ms. It was 0.6 during expiry, `DBSIZE` and `SCAN`, and 2.6 while a killed and emptied node copied the range (one run).
