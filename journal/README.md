@@ -94,6 +94,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [Event loops for clients](event-loops.md)
 - [CPU cost of the engine](engine-cost.md)
 - [Several engines in a node](shards.md)
+- [Packed log entries, and what a write still costs](packed-log.md)
 - [The load generator](load-generator.md)
 - [Emulated packets in flight](emulated-packets-in-flight.md)
 - [The peak](peak.md)

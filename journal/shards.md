@@ -59,3 +59,16 @@ Each shard renews its own leases. An idle world40 on the shared machine, which r
 
 So a cluster with non-voter sites gets one shard by default. Sending all shards' renewals in one packet was not built, and the
 write rate and the read tail of 40 sites with several shards were not measured.
+
+## Several shards by default with non-voter sites
+
+Three voters and their non-voters with TLS and emulated delay. The clusters of a column ran at once on five contended CPUs, one run each:
+
+| Shards | Idle non-voter, % of a core | Idle voter | µs per write at 5,000 writes/s: non-voter | Voter |
+|---|---|---|---|---|
+| 1 | 2.5-3.0 | 4.1-4.4 | 39 | 108-109 |
+| 2 | 3.4-4.1 | 5.8-6.6 | | |
+| 4 | 5.6-6.2 | 13-14 | 54 | 134-143 |
+
+Four shards double the idle cost and add 40% to a non-voter's writes, so the default stays. Changing it needs the shards to share their wake-ups
+and packets: ticks on a common grid, one timer, and a transport that holds its messages until all due shards have run. That is not built.

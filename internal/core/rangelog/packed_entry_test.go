@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"syscall"
 	"testing"
+	"time"
 	"weak"
 
 	"github.com/stretchr/testify/require"
@@ -78,4 +80,34 @@ func TestPackingFreesDecodedEntries(t *testing.T) {
 	retained := slices.DeleteFunc(entries, func(e weak.Pointer[Entry]) bool { return e.Value() == nil })
 	require.LessOrEqual(t, len(retained), minPackedCount)
 	require.Equal(t, 1000, c.Log.GetLength())
+}
+
+// BenchmarkCollection reports the CPU time of a garbage collection while 512 logs retain 200,000 entries of 2 KB.
+func BenchmarkCollection(b *testing.B) {
+	getCPUTime := func() time.Duration {
+		var usage syscall.Rusage
+		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	writes := []storage.Write{{Key: []byte("key"), Record: storage.Record{Exists: true, Value: make([]byte, 2048)}}}
+	for _, form := range []string{"decoded", "packed"} {
+		b.Run(form, func(b *testing.B) {
+			logs := make([]Log, 512)
+			for index := range 200_000 {
+				log := &logs[index%len(logs)]
+				next, err := DecodeEntry(storage.Position{Term: 1, Index: log.GetLastIndex() + 1}, EncodeCommand(RequestID{}, Schedule{}, []byte("+OK\r\n"), writes))
+				require.NoError(b, err)
+				if log.AppendEntry(next); form == "packed" {
+					log.PackPrefix(next.Index)
+				}
+			}
+			runtime.GC()
+			initialTime := getCPUTime()
+			for b.Loop() {
+				runtime.GC()
+			}
+			b.ReportMetric(float64((getCPUTime()-initialTime).Milliseconds())/float64(b.N), "cpu-ms/op")
+			runtime.KeepAlive(logs)
+		})
+	}
 }
