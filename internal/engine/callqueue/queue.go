@@ -22,9 +22,13 @@ const (
 )
 
 const (
-	// priorityStep is how much longer a call must have waited to pass one of the next higher priority.
+	// priorityStep is how much longer a call of ClientPriority must have waited to pass one of ReplicationPriority.
 	// It lets a command get its refusal in time even if replication alone saturates the engine.
 	priorityStep = time.Second
+	// While both wait, calls of LeasePriority get leaseWeight times the time of the others, and may be maxLeaseExcess ahead of
+	// that. So no backlog of writes delays a grant, and the writes that reads wait for complete even if leases saturate the engine.
+	leaseWeight    = 2
+	maxLeaseExcess = 200 * time.Millisecond
 	// maxBatchDuration is how long calls run back to back without the engine's periodic work and output.
 	maxBatchDuration = 500 * time.Microsecond
 	// maxLeaseBatchDuration applies while lease messages wait, which would otherwise count as their senders' silence.
@@ -55,6 +59,9 @@ type Call struct {
 type Queue struct {
 	calls [priorityCount][]Call
 	sizes [priorityCount]int
+	// leaseExcess is the time by which LeasePriority is ahead of its share. It has changed at excessRate since lastPopAt.
+	leaseExcess, lastPopAt time.Duration
+	excessRate             int
 }
 
 // PushCall adds a call.
@@ -63,18 +70,33 @@ func (q *Queue) PushCall(call Call) {
 	q.sizes[call.Priority] += call.Size
 }
 
-// PopCall removes the next call from a queue that is not empty.
-func (q *Queue) PopCall() (next Call) {
-	getDueTime := func(call Call) time.Duration { return call.QueuedAt + time.Duration(call.Priority)*priorityStep }
-	for _, calls := range q.calls {
-		if len(calls) > 0 && (next.Run == nil || getDueTime(calls[0]) < getDueTime(next)) {
-			next = calls[0]
-		}
-	}
-	calls := q.calls[next.Priority]
+// PopCall removes the next call from a queue that is not empty. now is on the clock of QueuedAt.
+func (q *Queue) PopCall(now time.Duration) Call {
+	calls := q.calls[q.choosePriority(now)]
+	next := calls[0]
 	calls[0], q.calls[next.Priority] = Call{}, calls[1:]
 	q.sizes[next.Priority] -= next.Size
 	return next
+}
+
+func (q *Queue) choosePriority(now time.Duration) Priority {
+	q.leaseExcess = min(max(q.leaseExcess+time.Duration(q.excessRate)*(now-q.lastPopAt), 0), 2*maxLeaseExcess)
+	q.lastPopAt, q.excessRate = now, 0
+	other, replication, clients := ReplicationPriority, q.calls[ReplicationPriority], q.calls[ClientPriority]
+	if len(replication) == 0 || len(clients) > 0 && clients[0].QueuedAt+priorityStep < replication[0].QueuedAt {
+		other = ClientPriority
+	}
+	switch {
+	case len(q.calls[other]) == 0:
+		q.leaseExcess = 0
+		return LeasePriority
+	case len(q.calls[LeasePriority]) > 0 && q.leaseExcess < maxLeaseExcess:
+		q.excessRate = 1
+		return LeasePriority
+	default:
+		q.excessRate = -leaseWeight
+		return other
+	}
 }
 
 // IsEmpty reports whether no call waits.

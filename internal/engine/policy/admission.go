@@ -77,7 +77,11 @@ func (a *Admission[Write]) FindDueTicket(now clock.Instant) *Ticket[Write] {
 
 // CanAdmitEarly reports whether a waiting write may go before its turn, because a write that must follow it is due.
 func (a *Admission[Write]) CanAdmitEarly(now clock.Instant, ticket *Ticket[Write]) bool {
-	bucket := a.updateBucket(now, ticket.queue.flow.Class)
+	class := ticket.queue.flow.Class
+	bucket := a.updateBucket(now, class)
+	if GetCost(ticket.size) > bucket.convertToCost(burstDuration) && a.Queue.balances[class] < 0 {
+		return false // Otherwise each single write could take a large one along, and wait for the rate of all those before it.
+	}
 	return ticket.queue.debt < bucket.convertToCost(burstDuration) && -bucket.credit < bucket.convertToCost(longBurstDuration)
 }
 

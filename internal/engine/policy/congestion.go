@@ -25,8 +25,10 @@ const (
 const (
 	// Below minCongestiveUtilization other processes cause a node's queue, and fewer writes would relieve it little.
 	minCongestiveUtilization = 0.25
-	// A single node's queue slows bulk writes above busyUtilization, and a voter's also ordinary ones above saturatedUtilization.
-	busyUtilization, saturatedUtilization = 0.5, 0.8
+	// Above busyUtilization a single node's queue slows bulk writes.
+	busyUtilization = 0.5
+	// SaturatedUtilization is that above which a single voter's queue also slows ordinary writes.
+	SaturatedUtilization = 0.8
 	// generalTransitFactor relates the transit delays of GeneralCongestion and MildCongestion.
 	generalTransitFactor = 5
 )
@@ -89,9 +91,9 @@ func (d *CongestionDetector) DetectCongestion(now clock.Instant, timing Timing, 
 	for _, node := range nodes {
 		switch {
 		case node.IsCatchingUp:
-		case node.IsLeader && node.hasQueueAbove(saturatedUtilization):
+		case node.IsLeader && node.hasQueueAbove(SaturatedUtilization):
 			return GeneralCongestion
-		case node.IsVoter && node.hasQueueAbove(saturatedUtilization):
+		case node.IsVoter && node.hasQueueAbove(SaturatedUtilization):
 			congestion = max(congestion, MildCongestion)
 		case node.hasQueueAbove(busyUtilization) || node.TransitDelay > maxTransitDelay*3/2:
 			hasQueue = true

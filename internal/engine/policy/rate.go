@@ -45,6 +45,8 @@ const (
 	transientRoundCount = 3
 	// A usage above maxRiseFactor times that of the last rounds is a steep rise.
 	maxRiseFactor = 1.3
+	// maxMarginExtension is the time after such a rise in which its queues drain, or enter the holders' measurements.
+	maxMarginExtension = 2 * time.Second
 	// minGrowth is the share by which a usage may rise in a round at any utilization.
 	minGrowth = 0.04
 )
@@ -104,8 +106,8 @@ type rateController struct {
 	// steadyLeaderCount is the number of leaders that shared the ranges when steadyUsage was measured.
 	steadyLeaderCount int
 	// rise runs out of credit when the usage rises faster than the holders can report its effect.
-	rise         tokenBucket
-	marginEndsAt clock.Instant
+	rise                     tokenBucket
+	lastRiseAt, marginEndsAt clock.Instant
 }
 
 func (c *rateController) getRate(class Class) float64 {
@@ -247,7 +249,7 @@ func (c *rateController) recordCost(class Class, cost Cost) {
 	c.rise.credit -= cost
 }
 
-// updateMargin starts the margin of the lead with a steep rise, and prolongs it through the first congestion.
+// updateMargin starts the margin of the lead with a steep rise, and prolongs it while the queues of that rise drain.
 func (c *rateController) updateMargin(now clock.Instant, feedback Feedback) {
 	const roundCount = transientRoundCount + 1
 	bulkUsage := c.usage[BulkClass].getSustained(roundCount)
@@ -255,8 +257,12 @@ func (c *rateController) updateMargin(now clock.Instant, feedback Feedback) {
 		bulkUsage = c.getRate(BulkClass)
 	}
 	knownUsage := max(c.usage[OrdinaryClass].getSustained(roundCount), c.steadyUsage, c.limit, minRate) + bulkUsage
-	isFirstEpisode := feedback.Congestion >= MildCongestion && (now < c.marginEndsAt || c.limit == 0 && !c.canBulkYield())
-	if c.rise.addCredit(now, maxRiseFactor*knownUsage, 2*burstDuration) < 0 || isFirstEpisode {
-		c.rise.credit, c.marginEndsAt = 0, now.Add(feedback.Delay)
+	isCongested := feedback.Congestion >= MildCongestion
+	// A congestion at the usual load is a fault of the congested nodes, and no reason to delay the writes of all sites.
+	exceedsCapacity := isCongested && c.limit == 0 && !c.canBulkYield() && c.usage[OrdinaryClass].getPeak() > maxRiseFactor*c.steadyUsage
+	if c.rise.addCredit(now, maxRiseFactor*knownUsage, 2*burstDuration) < 0 || exceedsCapacity {
+		c.rise.credit, c.lastRiseAt, c.marginEndsAt = 0, now, now.Add(feedback.Delay)
+	} else if isCongested && now < c.marginEndsAt && now.Sub(c.lastRiseAt) < maxMarginExtension {
+		c.marginEndsAt = now.Add(feedback.Delay)
 	}
 }

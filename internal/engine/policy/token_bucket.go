@@ -35,7 +35,7 @@ func (b *tokenBucket) convertToCost(duration time.Duration) Cost {
 
 // chargeCost returns the part of cost that exceeds maxChargeDuration, and is not charged.
 func (b *tokenBucket) chargeCost(cost Cost) (uncharged Cost) {
-	charge := min(cost, b.convertToCost(maxChargeDuration))
+	charge := min(cost, Cost(max(b.rate, minRate)*maxChargeDuration.Seconds()))
 	b.credit -= charge
 	return cost - charge
 }

@@ -30,6 +30,7 @@ type congestionState struct {
 	isUplinkFull                                       bool
 	lastUnqueuedAt, nextLogAt                          clock.Instant
 	detector                                           policy.CongestionDetector
+	pacer                                              policy.MessagePacer
 	// status is GeneralCongestion while most voters or most sites have a queue, whatever its cause.
 	status policy.Congestion
 }
@@ -208,14 +209,46 @@ func (e *Engine) updateFlushInterval() {
 			level = max(level, p.batchingLevel)
 		}
 	}
-	e.flushInterval = interval + interval*time.Duration(level)/2
+	e.updateMessagePacer()
+	e.flushInterval = max(interval+interval*time.Duration(level)/2, e.getPacingInterval())
+}
+
+// updateMessagePacer counts the delays only of voters that are short of CPU. Fewer messages would shorten no other.
+func (e *Engine) updateMessagePacer() {
+	queueDelays, voterCount := make([]time.Duration, 0, 16), 0
+	for _, p := range e.peerList {
+		if p == e.self || p.subscribedRangeCount == 0 || !e.isAnswering(p) {
+			continue
+		}
+		if voterCount++; p.isCongested || p.feedPath.utilization > policy.SaturatedUtilization {
+			queueDelays = append(queueDelays, p.queueDelay-p.holdTime)
+		}
+	}
+	e.congestionMonitor.pacer.AddSample(queueDelays, voterCount, e.timing)
+}
+
+func (e *Engine) getPacingInterval() time.Duration { return e.congestionMonitor.pacer.GetInterval() }
+
+// isPaced reports whether most voters are too saturated for a lease request at every tick.
+func (e *Engine) isPaced() bool { return e.getPacingInterval() > e.timing.GetRenewalInterval() }
+
+// allowEarlyFlush lets the next flush precede the end of the flush interval, but not that of the pacing interval.
+func (e *Engine) allowEarlyFlush() {
+	e.nextFlushAt = min(e.nextFlushAt, max(e.clock.now, e.lastFlushAt.Add(e.getPacingInterval())))
+}
+
+// getStandingQueueDelay returns how long calls wait for the engine, or zero unless this node is congested.
+func (e *Engine) getStandingQueueDelay() time.Duration {
+	if !e.congestionMonitor.isCongested {
+		return 0
+	}
+	return e.congestionMonitor.load.Last.QueueDelay
 }
 
 // isOnlySaturatedVoter reports whether proposals and acknowledgements wait here for longer than the silence timeout. No
 // other node detects that, because lease messages pass them.
 func (e *Engine) isOnlySaturatedVoter() bool {
-	followsPause := e.healthMonitor.lastStallAt != 0 && e.clock.now.Sub(e.healthMonitor.lastStallAt) < e.timing.Period/2
-	hasStandingQueue := e.congestionMonitor.isCongested && e.congestionMonitor.load.Last.QueueDelay > e.timing.GetSilenceTimeout()*3/2 && !followsPause
+	hasStandingQueue := e.getStandingQueueDelay() > e.timing.GetSilenceTimeout()*3/2 && !e.isStallRecent()
 	// One voter is the last to drain the queues of an overload.
 	followsOverload := e.congestionMonitor.lastCongestedAt != 0 && e.clock.now.Sub(e.congestionMonitor.lastCongestedAt) < e.timing.Period
 	// A step in load saturates all voters at about the same time, but their utilization is reported before their congestion.

@@ -62,7 +62,8 @@ func (e *Engine) updateSlowVoter() {
 
 // isImpairmentCommon reports whether this node's health only shows a starvation or a load that most voters share.
 func (e *Engine) isImpairmentCommon() bool {
-	return !e.slowNode.isSlowVoter && (e.healthMonitor.level == impaired && (e.isStarved() || e.isOverloadRecent()) || e.healthMonitor.level == unboundedClock && e.isStarved())
+	level := e.healthMonitor.level
+	return !e.slowNode.isSlowVoter && level <= impaired && (e.isPaced() || level != healthy && e.isStarved() || level == impaired && e.isOverloadRecent())
 }
 
 // isSheddingWrites reports whether this leader refuses writes to keep its CPU time for the leases. A starved machine may

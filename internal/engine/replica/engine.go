@@ -164,7 +164,7 @@ type Engine struct {
 	nextTickAt, nextWakeAt clock.Instant
 	// A flush runs at flushDueAt, but not before nextFlushAt.
 	flushDueAt, nextFlushAt clock.Instant
-	lastTickAt              clock.Instant
+	lastFlushAt, lastTickAt clock.Instant
 	flushInterval           time.Duration
 	lastVoterFailureAt      clock.Instant
 	hasProposalOutput       bool
@@ -341,7 +341,7 @@ func (e *Engine) Advance() time.Duration {
 // flush steps the voters and sends everything that has accumulated. Flushes are at least flushInterval apart,
 // so the number of system calls and fsyncs does not grow with the load.
 func (e *Engine) flush() {
-	e.nextFlushAt = e.clock.now.Add(e.flushInterval)
+	e.lastFlushAt, e.nextFlushAt = e.clock.now, e.clock.now.Add(e.flushInterval)
 	e.admitDueWrites()
 	e.openBatch()
 	voters := e.dirtyVoters
@@ -376,7 +376,8 @@ func (e *Engine) runTick() {
 	elapsed := e.clock.now.Sub(e.lastTickAt)
 	e.measurePause(elapsed)
 	e.lastTickAt, e.nextTickAt = e.clock.now, e.clock.now.Add(interval)
-	e.flushDueAt, e.nextFlushAt = e.clock.now, e.clock.now
+	e.flushDueAt = e.clock.now
+	e.allowEarlyFlush()
 	if stall > e.timing.GetSilenceTimeout() {
 		e.healthMonitor.lastBehindAt, e.healthMonitor.lastOutageAt = e.clock.now, e.clock.now
 		e.maintenance.expiry.lastPauseAt, e.maintenance.expiry.lastPauseDuration = e.clock.now, stall

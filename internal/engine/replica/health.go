@@ -119,12 +119,12 @@ func (e *Engine) findImpairment() string {
 	}
 }
 
-// getSyncTimeout returns the duration of a log write beyond which the disk is slow. On a starved node it includes waits for a CPU.
+// getSyncTimeout returns the duration of a log write beyond which the disk is slow. It includes the waits for a CPU and for the engine.
 func (e *Engine) getSyncTimeout() time.Duration {
 	if e.isStarved() {
 		return e.timing.Period / 2
 	}
-	return e.timing.GetSilenceTimeout()
+	return min(e.timing.GetSilenceTimeout()+e.congestionMonitor.load.Last.QueueDelay, e.timing.Period/2)
 }
 
 // recordStall notes that this process has not run for stall, which is no evidence against its disk.
@@ -141,9 +141,13 @@ func (e *Engine) hasBacklog() bool {
 	return e.congestionMonitor.load.Last.QueueDelay > e.timing.GetRenewalInterval()
 }
 
-// mayHaveInputBacklog reports whether messages may have arrived that this node has not processed yet.
+// mayHaveInputBacklog reports whether messages may have arrived that this node, or most voters, have not processed yet.
 func (e *Engine) mayHaveInputBacklog() bool {
-	return e.congestionMonitor.saturatedShare > 0.5 || e.hasBacklog() || e.healthMonitor.lastStallAt != 0 && e.clock.now.Sub(e.healthMonitor.lastStallAt) < e.timing.Period/2
+	return e.congestionMonitor.saturatedShare > 0.5 || e.hasBacklog() || e.isPaced() || e.isStallRecent()
+}
+
+func (e *Engine) isStallRecent() bool {
+	return e.healthMonitor.lastStallAt != 0 && e.clock.now.Sub(e.healthMonitor.lastStallAt) < e.timing.Period/2
 }
 
 // isCatchingUp reports whether this node may lack entries that its followers need, without knowing it yet.

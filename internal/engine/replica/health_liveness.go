@@ -9,6 +9,7 @@ import (
 )
 
 func (e *Engine) recordEcho(p *peer, echoAt clock.Instant) {
+	bounds := e.getTimeoutBounds(p) // Those of the silence that ends now.
 	p.roundTrip.AddSample(e.clock.now, e.clock.now.Sub(echoAt))
 	p.queueDelay = e.clock.now.Sub(echoAt) - p.roundTrip.GetEstimate()
 	p.replyDueAt = max(p.replyDueAt, echoAt.Add(e.timing.GetMaxRoundTrip()))
@@ -16,7 +17,7 @@ func (e *Engine) recordEcho(p *peer, echoAt clock.Instant) {
 	isUsable := e.clock.now.Sub(echoAt) <= maxRoundTrip || !e.hasTimelyMajority()
 	// A peer that resumes answers old requests and then reconnects. That second silence is part of its outage.
 	if silence := e.clock.now.Sub(max(p.lastReplyAt, p.gapEndsAt)); p.EchoAt != 0 && p.wasLiveAtLastReply {
-		p.detector.RecordSilence(e.clock.now, silence, e.getTimeoutBounds(p), e.timing)
+		p.detector.RecordSilence(e.clock.now, silence, bounds, e.timing)
 	}
 	if !p.isResponsive() && (isUsable || p.isLive) {
 		e.setLiveness(p, true)
@@ -27,9 +28,10 @@ func (e *Engine) recordEcho(p *peer, echoAt clock.Instant) {
 // isDelayed reports whether the peer's last reply took much longer than its usual round trip.
 func (e *Engine) isDelayed(p *peer) bool { return p.queueDelay > e.timing.GetSilenceTimeout()*2/3 }
 
-// isTimely reports whether the peer's replies take little longer than the longest round trip that leases allow.
+// isTimely reports whether the peer's replies take little longer than the longest round trip that leases allow, or most
+// voters' queues explain their delay.
 func (e *Engine) isTimely(p *peer) bool {
-	return p.isLive && p.EchoAt == 0 || e.clock.now.Sub(p.replyDueAt) <= e.getSilenceTimeout(p)/2
+	return p.isLive && (p.EchoAt == 0 || e.isPaced()) || e.clock.now.Sub(p.replyDueAt) <= e.getSilenceTimeout(p)/2
 }
 
 // hasTimelyMajority reports whether a voter that answers late counts as failed. If most are late, the cause is more
@@ -86,14 +88,22 @@ func (e *Engine) getSilenceTimeout(p *peer) time.Duration {
 // getTimeoutBounds keeps a failover within the lease period. The bounds are higher while load is a likelier cause of
 // silence than failure, because needless elections add to that load.
 func (e *Engine) getTimeoutBounds(p *peer) policy.TimeoutBounds {
-	bounds := policy.TimeoutBounds{Min: e.timing.GetSilenceTimeout(), Max: e.timing.GetMaxRoundTrip()}
+	bounds := policy.TimeoutBounds{Min: e.timing.GetSilenceTimeout(), Max: e.timing.GetMaxRoundTrip() + 2*e.getPacingInterval()}
 	if e.mayHaveInputBacklog() || e.isOverloadRecent() || e.isNeededForElections(p) {
 		bounds.Min = bounds.Max
 	}
 	if e.isOverloadRecent() {
-		bounds.Max = 2 * e.timing.Period
+		bounds.Max = min(bounds.Max+p.getLoadDelay(), 2*e.timing.Period)
 	}
 	return bounds
+}
+
+// getLoadDelay returns the silence that the peer's queues and pauses explain. An outage of the network leaves no trace in either.
+func (p *peer) getLoadDelay() time.Duration {
+	if p.voterStream == nil {
+		return 2 * p.queueDelay
+	}
+	return 2*p.queueDelay + p.voterStream.pauses.Total
 }
 
 // isNeededForElections reports whether p has replied since the recent failure of another voter, and the live voters are

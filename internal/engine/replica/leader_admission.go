@@ -37,8 +37,18 @@ func (v *voter) reserveCapacity(p *proposal) bool {
 	if p.isUrgent || v.isDelayedByElection(p) {
 		return true
 	}
-	isFull := e.isSheddingWrites() || !p.IsResent && e.isWriteMemoryFull(p) || !e.leadership.admission.HasCapacityForSize(e.clock.now, len(p.Payload))
+	isFull := e.isSheddingWrites() || !p.IsResent && (e.isWriteMemoryFull(p) || e.isEngineTooBusy(p)) ||
+		!e.leadership.admission.HasCapacityForSize(e.clock.now, len(p.Payload))
 	return !e.options.PolicyOverride.ApplyToChoice(isFull)
+}
+
+// isEngineTooBusy sheds large writes, whose refusal relieves the engine most, before the rates have adapted to its queue.
+func (e *Engine) isEngineTooBusy(p *proposal) bool {
+	maxDelay := policy.MaxQueueDelay / 2
+	if p.request.Priority.IsBulk() {
+		maxDelay /= 2
+	}
+	return len(p.Payload) >= minLargeWriteSize && e.getStandingQueueDelay() > maxDelay
 }
 
 // queueProposal admits an accepted proposal, or makes it wait.

@@ -24,6 +24,13 @@ func (e *Engine) isUrgentWrite(request *command.Request) bool {
 		(request.IsUrgent || isUrgentKey != nil && slices.ContainsFunc(request.Keys, isUrgentKey))
 }
 
+// lowerLargeWritePriority keeps large writes from using the memory, the windows and the rate that are reserved for single writes.
+func (op *operation) lowerLargeWritePriority() {
+	if op.request.Priority == command.UnpipelinedPriority && op.needsEntry && isLargeWrite(op) {
+		op.request.Priority = command.PipelinedPriority
+	}
+}
+
 // urgentFlag marks an urgent write in the priority of a proposal or a forward.
 const urgentFlag = 1 << 4
 

@@ -77,7 +77,7 @@ func (e *Engine) writeAcknowledgement() {
 		arrivalAt := e.getRequiredArrivalTime(e.leases.acknowledger.pendingSchedule, acknowledgementShare, p.maxHolderRoundTrip)
 		// The farthest holders determine the lead, so they do not wait for the flush interval. The leader's release is needed last.
 		if e.leases.acknowledger.pendingSchedule.VisibleAt != 0 && r.voter == nil && p != r.leaderHint && e.clock.now.Add(p.roundTrip.GetEstimate()/2+e.flushInterval) > arrivalAt {
-			e.nextFlushAt = min(e.nextFlushAt, e.clock.now)
+			e.allowEarlyFlush()
 		}
 		e.requireArrival(&e.leases.acknowledger.flushDueAt, arrivalAt, p.roundTrip.GetEstimate())
 	}

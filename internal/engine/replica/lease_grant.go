@@ -26,7 +26,7 @@ type grantorState struct {
 // the send time of the last reply that it has processed. A holder that gets no grants delays no write, so a
 // slow, half-connected or flapping holder loses them here, for all ranges at once.
 func (e *Engine) decideGrant(s *voterStream, confirmedAt clock.Instant) bool {
-	maxDelay := min(s.roundTrip+e.timing.GetSlack(), e.timing.GetMaxRoundTrip()) + 2*e.timing.GetRenewalInterval()
+	maxDelay := min(s.roundTrip+e.timing.GetSlack(), e.timing.GetMaxRoundTrip()) + 2*max(e.timing.GetRenewalInterval(), e.getPacingInterval())
 	if e.options.PolicyOverride.ApplyToChoice(confirmedAt == 0 || e.getRunningTime().Sub(confirmedAt) > maxDelay || s.grantDuration == 0) {
 		s.peer.backoff.RecordSilence()
 		return false

@@ -36,7 +36,7 @@ func (op *operation) chooseForwardTarget() *peer {
 		return nil
 	}
 	// A read that can wait here does so rather than load a congested voter, whose congestion may be why it must wait.
-	canWait := !op.needsEntry && op.replica.state.IsLoaded && op.replica.follower.install == nil && op.replica.hasLiveMajority()
+	canWait := op.canWaitLocally()
 	if canWait && e.tickBudget.optionalForwards <= 0 {
 		return nil
 	}
@@ -47,6 +47,10 @@ func (op *operation) chooseForwardTarget() *peer {
 		}
 	}
 	return best
+}
+
+func (op *operation) canWaitLocally() bool {
+	return !op.needsEntry && op.replica.state.IsLoaded && op.replica.follower.install == nil && op.replica.hasLiveMajority()
 }
 
 // getForwardCost returns the round trip, or a higher value for a peer that is impaired or has not answered yet.
@@ -263,7 +267,7 @@ func (op *operation) mayBeLost() bool {
 	return op.isInterrupted || s == nil || s.state.GetToken() != op.streamToken
 }
 
-// expireForwards ends the forwards that timed out, and sends a read again if its target has failed or restarted.
+// expireForwards ends the forwards that timed out, and sends a read again if its target has failed, restarted or is saturated.
 func (e *Engine) expireForwards() {
 	for _, op := range e.origin.forwardList {
 		switch target := op.forwardedTo; {
@@ -271,7 +275,7 @@ func (e *Engine) expireForwards() {
 		case e.clock.now > op.deadline:
 			op.endForward()
 			op.fail("timeout while forwarding to node " + e.getNodeName(target.id))
-		case !target.isLive && !op.needsEntry:
+		case !target.isLive && !op.needsEntry, target.isCongested && e.isPaced() && op.canWaitLocally():
 			op.endForward()
 			op.route()
 		case op.acceptDeadline != 0 && (op.hasTargetRestarted() || e.hasTargetFailed(target) && op.getCopyLifetime() <= 0):

@@ -139,6 +139,7 @@ func (e *Engine) newOperation(request *command.Request, source message.Hop, time
 	op.arrival = op.replica.getCurrentArrival()
 	if op.isUrgent = request.IsUrgent; source == message.FromClient { // The sender of a forward has decided.
 		op.isUrgent = e.isUrgentWrite(request)
+		op.lowerLargeWritePriority()
 	}
 	op.setDeadline(e.clock.now.Add(timeout))
 	return op

@@ -44,6 +44,7 @@ type peer struct {
 	isLive               bool
 	wasLiveAtLastReply   bool
 	queueDelay           time.Duration // By how much its last reply exceeded the round trip estimate.
+	holdTime             time.Duration // The part of queueDelay for which the reply waited for the peer's flush.
 	silence              silenceDetector
 	// releaseDelay is the time from the peer's proposals until this voter releases them.
 	releaseDelay              policy.Lead
@@ -135,7 +136,7 @@ func (e *Engine) getProposalOutbox(p *peer) *[]byte {
 
 func (e *Engine) getProposalFlushTime() clock.Instant {
 	if e.hasProposalOutput {
-		return e.proposalsSentAt.Add(min(e.flushInterval, maxProposalInterval))
+		return e.proposalsSentAt.Add(max(min(e.flushInterval, maxProposalInterval), e.getPacingInterval()))
 	}
 	return clock.Never
 }

@@ -188,7 +188,7 @@ func (d *Driver) runBatch() (startedAt time.Duration) {
 	startedAt = getTime()
 	d.mutex.Lock()
 	for now := startedAt; !d.calls.IsBatchComplete(now - startedAt); d.mutex.Lock() {
-		next := d.calls.PopCall()
+		next := d.calls.PopCall(now)
 		d.mutex.Unlock()
 		d.hasProgress.Broadcast()
 		next.Run()

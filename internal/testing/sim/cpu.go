@@ -49,7 +49,7 @@ func (p *process) runNextCall() {
 	if p.isBusy = !p.calls.IsEmpty(); !p.isBusy {
 		return
 	}
-	p.calls.PopCall().Run()
+	p.calls.PopCall(s.now).Run()
 	s.probeReads(p)
 	if p.calls.IsBatchComplete(s.now - p.batchStartedAt) {
 		p.batchStartedAt = s.now

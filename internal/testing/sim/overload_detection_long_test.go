@@ -8,8 +8,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 // measureFailoverOnContendedCPUs isolates voter 2 for partitionDuration, crashes voter 1 two lease periods later, and
@@ -42,5 +40,5 @@ func measureFailoverOnContendedCPUs(t *testing.T, partitionDuration time.Duratio
 func TestEarlierPartitionDelaysNoFailoverOnContendedCPUs(t *testing.T) {
 	t.Parallel()
 	assert.LessOrEqual(t, measureFailoverOnContendedCPUs(t, 0), promisedWriteTime)
-	assert.LessOrEqual(knownissue.ExpectFailure(t, "partition-delays-next-failover"), measureFailoverOnContendedCPUs(t, 3500*time.Millisecond), promisedWriteTime)
+	assert.LessOrEqual(t, measureFailoverOnContendedCPUs(t, 3500*time.Millisecond), promisedWriteTime)
 }

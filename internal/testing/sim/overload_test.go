@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/admin/status"
@@ -18,6 +19,7 @@ import (
 	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 // runOnTopology calls script once every node serves.
@@ -264,7 +266,16 @@ func TestOneSlowLinkSlowsOnlyBulkWrites(t *testing.T) {
 				require.Zero(t, writes.failureCount+reads.failureCount)
 				require.Less(t, reads.maxLatency, 60*time.Millisecond)
 				require.Equal(t, priority.IsBulk(), added.failureCount > 0)
-				require.False(t, priority.IsBulk() && slowSiteReads.failureCount > 0, "the bulk load has failed reads at the slow site")
+				if priority.IsBulk() {
+					require.Greater(t, writes.successCount+added.successCount, 12*totalRate/2*11/10)
+					require.Zero(t, slowSiteReads.failureCount)
+					assert.Less(knownissue.ExpectIntermittentFailure(t, "write-overload-of-slow-links"), slowSiteReads.maxLatency, 60*time.Millisecond)
+				}
+				added.rate = 1
+				s.runFor(4 * time.Second)
+				measureLoads(s, 4*time.Second, added)
+				require.Zero(t, writes.failureCount+added.failureCount+reads.failureCount)
+				require.Less(t, reads.maxLatency, 60*time.Millisecond)
 			})
 		})
 	}

@@ -8,8 +8,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 func TestRestartOfVotersThatRecoveryRoundsSaturate(t *testing.T) {
@@ -27,6 +25,6 @@ func TestReadsSucceedBesideSaturatedVoters(t *testing.T) {
 			n.cpuCosts = cpuCosts{perCall: 5 * time.Millisecond}
 		}
 		s.runFor(3 * answerTimeout)
-		assert.Zero(knownissue.ExpectFailure(t, "saturated-voters"), reads.failureCount)
+		assert.Zero(t, reads.failureCount)
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/dev/wan"
 	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
 // TestSlowSitesDelayNoOtherSite slows 11 of the 35 non-voter sites of world40, while the load triples.
@@ -73,4 +74,63 @@ func TestSlowSitesDelayNoOtherSite(t *testing.T) {
 			require.Nil(t, result.Violation)
 		})
 	}
+}
+
+// TestStarvedVotersFailOnlyExcessWrites leaves all voters of world40 60% of their CPU time, most of which goes to lease messages.
+func TestStarvedVotersFailOnlyExcessWrites(t *testing.T) {
+	t.Parallel()
+	runOnTopology(t, "world40", func(s *simulation) {
+		const writeRate, seconds = 600, 8
+		voters, nonVoters := s.nodes[:s.voterSiteCount], s.nodes[s.voterSiteCount:]
+		for _, n := range voters {
+			n.cpuCosts = cpuCosts{perCall: 100 * time.Microsecond, perKiB: 5 * time.Microsecond}
+		}
+		writes, reads := startOpenLoad(s, nonVoters, writeRate, 2048), startOpenLoad(s, nonVoters, 400, 0)
+		s.runFor(4 * time.Second)
+		electionCount := countElections(s)
+		for _, n := range voters {
+			newStarvation(0.6)(s, n, seconds*time.Second)
+		}
+		measureLoads(s, seconds*time.Second, writes, reads)
+		t.Logf("writes %v, reads %v", writes, reads)
+		assert.Zero(t, reads.failureCount)
+		assert.Less(t, reads.maxLatency, time.Second)
+		assert.Greater(t, writes.successCount, seconds*writeRate*6/10)
+		assert.Less(t, countElections(s)-electionCount, uint64(timingRangeCount))
+	})
+}
+
+func TestSlowHalfOfSitesAddsNoMarginToLead(t *testing.T) {
+	t.Parallel()
+	runOnTopology(t, "world8", func(s *simulation) {
+		const writeRate, valueSize = 1000, 2048
+		healthyCount := len(s.nodes)/2 - 1
+		writes := startOpenLoad(s, s.nodes[:healthyCount], writeRate, valueSize)
+		s.runFor(6 * time.Second)
+		leader := s.nodes[0].process.engine
+		usualLeadMs := leader.GetStatus().LeadMs
+		for _, n := range s.nodes[healthyCount:] {
+			n.downlink.bytesPerSecond = writeRate * valueSize
+		}
+		s.runFor(4 * time.Second)
+		assert.Less(t, leader.GetStatus().LeadMs, usualLeadMs+200)
+		assert.Zero(t, writes.failureCount)
+	})
+}
+
+func TestLargeWritesGetFewSmallWritesRefused(t *testing.T) {
+	t.Parallel()
+	reserveLargeHeap(t)
+	runOnTopology(t, "world8", func(s *simulation) {
+		for _, n := range s.nodes {
+			n.cpuCosts = cpuCosts{perCall: 20 * time.Microsecond, perKiB: 10 * time.Microsecond}
+		}
+		origins := s.nodes[len(s.nodes)-1:]
+		small, large := startOpenLoad(s, origins, 200, 100), startOpenLoad(s, origins, 100, 1_000_000)
+		small.priority, large.priority, large.keyPrefix = command.UnpipelinedPriority, command.UnpipelinedPriority, "large"
+		s.runFor(6 * time.Second)
+		t.Logf("small %v, large %v", small, large)
+		assert.Greater(t, large.failureCount, large.successCount)
+		assert.Less(t, small.failureCount, small.successCount/50)
+	})
 }

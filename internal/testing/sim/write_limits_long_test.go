@@ -38,7 +38,7 @@ func TestBulkLoadLeavesNoVoterBehind(t *testing.T) {
 	t.Parallel()
 	reserveLargeHeap(t)
 	runSeedOnTopology(t, 5, "world8", func(s *simulation) {
-		assert.Zero(knownissue.ExpectIntermittentFailure(t, "bulk-start-overloads-slow-cpus"), countFailuresBesideBulkLoad(s))
+		assert.Zero(t, countFailuresBesideBulkLoad(s))
 	})
 }
 
