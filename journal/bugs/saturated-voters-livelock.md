@@ -20,5 +20,5 @@ sets the size of the next. Under overload, reports slow down with the age of the
 
 **Cost.** A saturated voter needs up to 64 batches for its ranges. Under overload, a lost append is repeated 800 ms later.
 
-**Not fixed.** Saturated voters still fail reads (`TestReadsSucceedBesideSaturatedVoters`). Four times fewer lease requests to a late voter changed nothing: 1,556 failed reads instead of 1,564.
+**[Fixed later](../saturated-voters.md).** Saturated voters still failed reads (`TestReadsSucceedBesideSaturatedVoters`). Four times fewer lease requests to a late voter changed nothing: 1,556 failed reads instead of 1,564.
 No policy covers every shortage. A holder cannot tell voters that answer after 4 s from a partition behind which they commit writes, so it must refuse. Cheaper leases would only move the limit.
