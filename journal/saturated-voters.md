@@ -43,7 +43,7 @@ and 17 to 142 of 7,200 writes ended `UNCERTAIN` (before: 3.7 s and 1,457, one se
 ## The margin of the lead
 
 Any first congestion started the margin, and it lasted as long as the congestion. Slow links at half of the sites thus added 300 ms to all writes indefinitely.
-It now needs a rise of the load, and ends at most 2 s after it.
+It now needs a rise of the load, and ends at most 6 s after it. With 2 s, a doubled load on full links delayed reads by up to 106 ms.
 
 **Failed.** A bulk load overshoots one site's slow link, and delays reads there by 400 ms. Extending the margin for that link, with the slow growth of the ordinary rate, gave 103 to 448 ms in four seeds.
 It also added 280 ms to every site's writes for 3 s, so it was removed.

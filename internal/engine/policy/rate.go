@@ -46,7 +46,7 @@ const (
 	// A usage above maxRiseFactor times that of the last rounds is a steep rise.
 	maxRiseFactor = 1.3
 	// maxMarginExtension is the time after such a rise in which its queues drain, or enter the holders' measurements.
-	maxMarginExtension = 2 * time.Second
+	maxMarginExtension = 6 * time.Second
 	// minGrowth is the share by which a usage may rise in a round at any utilization.
 	minGrowth = 0.04
 )

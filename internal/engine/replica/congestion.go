@@ -227,10 +227,18 @@ func (e *Engine) updateMessagePacer() {
 	e.congestionMonitor.pacer.AddSample(queueDelays, voterCount, e.timing)
 }
 
-func (e *Engine) getPacingInterval() time.Duration { return e.congestionMonitor.pacer.GetInterval() }
+// getPacingInterval ignores the short delays of a write overload, which admission ends without slowing every write.
+func (e *Engine) getPacingInterval() time.Duration {
+	if !e.isPaced() {
+		return 0
+	}
+	return e.congestionMonitor.pacer.GetInterval()
+}
 
 // isPaced reports whether most voters are too saturated for a lease request at every tick.
-func (e *Engine) isPaced() bool { return e.getPacingInterval() > e.timing.GetRenewalInterval() }
+func (e *Engine) isPaced() bool {
+	return e.congestionMonitor.pacer.GetInterval() > e.timing.GetRenewalInterval()
+}
 
 // allowEarlyFlush lets the next flush precede the end of the flush interval, but not that of the pacing interval.
 func (e *Engine) allowEarlyFlush() {

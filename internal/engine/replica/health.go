@@ -119,12 +119,12 @@ func (e *Engine) findImpairment() string {
 	}
 }
 
-// getSyncTimeout returns the duration of a log write beyond which the disk is slow. It includes the waits for a CPU and for the engine.
+// getSyncTimeout returns the duration of a log write beyond which the disk is slow. On a starved or saturated node it includes waits for a CPU.
 func (e *Engine) getSyncTimeout() time.Duration {
-	if e.isStarved() {
+	if e.isStarved() || e.isPaced() {
 		return e.timing.Period / 2
 	}
-	return min(e.timing.GetSilenceTimeout()+e.congestionMonitor.load.Last.QueueDelay, e.timing.Period/2)
+	return e.timing.GetSilenceTimeout()
 }
 
 // recordStall notes that this process has not run for stall, which is no evidence against its disk.
