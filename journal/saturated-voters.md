@@ -6,7 +6,7 @@ Its queues grew to 8 s in 12 s, 60% of the answered reads failed, and no write s
 - A Raft message that had waited a second passed the lease messages. A backlog of writes thus delayed every grant.
 - Lease messages alone exceeded the capacity. Their rate was fixed, so shedding writes could not end the overload.
 
-**Decision.** Lease calls pass any backlog, and get two thirds of the time if they fill the engine. Every node also separates its messages by the time for which its lease requests
+**Decision.** Lease calls pass any backlog, and leave a third of the time to calls that have waited a second. Every node also separates its messages by the time for which its lease requests
 wait at most voters, up to 200 ms. That time is the round trip less its minimum and the voter's hold time, which the clock exchange already has, so no format changed.
 
 A thread for grants was not built. It would share the quota or the CPUs that are short, would lower no message rate, and would need a lock around R1 and R3.
@@ -24,6 +24,13 @@ Each row adds to the previous ones. The load is that of the test, with further r
 | Late replies isolate no voter. Each had handed its ranges to the others | 12 | 0 to 19 | 0 to 12 | 0 |
 
 A read that was forwarded to a voter just before its congestion was reported also returns to its origin now.
+
+Three parts of those variants were then narrowed, because other scenarios failed. The figures of this page precede that.
+
+| Variant | Result | Now |
+|---|---|---|
+| Pacing by any delay, and a sync timeout that includes the engine's queue | Urgent p50 at three times the capacity was 559 ms instead of 552 | Both apply only above 50 ms |
+| Other calls get their third at once | A hot slot failed 411 other writes, and a write beside one starved voter took 2.5 s | After a second |
 
 **Failed.** A lowest admission rate of 25 instead of 500 in a lasting congestion. At 40 sites with 60% of the CPU it halved the successful writes (3,600 against 6,600 to 6,900),
 because the cost there is per message, and the congestion outlasts any cut.

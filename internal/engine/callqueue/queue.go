@@ -25,8 +25,9 @@ const (
 	// priorityStep is how much longer a call of ClientPriority must have waited to pass one of ReplicationPriority.
 	// It lets a command get its refusal in time even if replication alone saturates the engine.
 	priorityStep = time.Second
-	// While both wait, calls of LeasePriority get leaseWeight times the time of the others, and may be maxLeaseExcess ahead of
-	// that. So no backlog of writes delays a grant, and the writes that reads wait for complete even if leases saturate the engine.
+	// Once another call has waited for priorityStep, calls of LeasePriority get only leaseWeight times the time of the others,
+	// and may be maxLeaseExcess ahead of that.
+	// So no backlog of writes delays a grant, and the writes that reads wait for complete even if leases saturate the engine.
 	leaseWeight    = 2
 	maxLeaseExcess = 200 * time.Millisecond
 	// maxBatchDuration is how long calls run back to back without the engine's periodic work and output.
@@ -90,7 +91,7 @@ func (q *Queue) choosePriority(now time.Duration) Priority {
 	case len(q.calls[other]) == 0:
 		q.leaseExcess = 0
 		return LeasePriority
-	case len(q.calls[LeasePriority]) > 0 && q.leaseExcess < maxLeaseExcess:
+	case len(q.calls[LeasePriority]) > 0 && (q.leaseExcess < maxLeaseExcess || now-q.calls[other][0].QueuedAt < priorityStep):
 		q.excessRate = 1
 		return LeasePriority
 	default:

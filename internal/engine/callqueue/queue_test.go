@@ -47,7 +47,7 @@ func TestLeaseMessagesLeaveAThirdOfTheTime(t *testing.T) {
 	for now := time.Duration(0); now < duration; {
 		priority := queue.PopCall(now).Priority
 		now, totals[priority] = now+costs[priority], totals[priority]+costs[priority]
-		queue.PushCall(Call{Priority: priority, QueuedAt: now})
+		queue.PushCall(Call{Priority: priority})
 	}
 	require.InEpsilon(t, duration/3, totals[ReplicationPriority], 0.01)
 }

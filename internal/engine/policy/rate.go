@@ -259,7 +259,7 @@ func (c *rateController) updateMargin(now clock.Instant, feedback Feedback) {
 	knownUsage := max(c.usage[OrdinaryClass].getSustained(roundCount), c.steadyUsage, c.limit, minRate) + bulkUsage
 	isCongested := feedback.Congestion >= MildCongestion
 	// A congestion at the usual load is a fault of the congested nodes, and no reason to delay the writes of all sites.
-	exceedsCapacity := isCongested && c.limit == 0 && !c.canBulkYield() && c.usage[OrdinaryClass].getPeak() > maxRiseFactor*c.steadyUsage
+	exceedsCapacity := isCongested && c.limit == 0 && !c.canBulkYield() && c.usage[OrdinaryClass].getPeak() > steadyHeadroom*c.steadyUsage
 	if c.rise.addCredit(now, maxRiseFactor*knownUsage, 2*burstDuration) < 0 || exceedsCapacity {
 		c.rise.credit, c.lastRiseAt, c.marginEndsAt = 0, now, now.Add(feedback.Delay)
 	} else if isCongested && now < c.marginEndsAt && now.Sub(c.lastRiseAt) < maxMarginExtension {
