@@ -44,7 +44,7 @@ func TestLeaseMessagesLeaveAThirdOfTheTime(t *testing.T) {
 	costs := [...]time.Duration{LeasePriority: time.Millisecond, ReplicationPriority: 20 * time.Millisecond}
 	queue.PushCall(Call{Priority: LeasePriority})
 	queue.PushCall(Call{Priority: ReplicationPriority})
-	for now := time.Duration(0); now < duration; {
+	for now := priorityStep; now < priorityStep+duration; {
 		priority := queue.PopCall(now).Priority
 		now, totals[priority] = now+costs[priority], totals[priority]+costs[priority]
 		queue.PushCall(Call{Priority: priority})
