@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"crypto/rand"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -49,9 +50,12 @@ func isIDKey(key string) bool {
 	return strings.HasSuffix(key[:max(len(key)-randomLength-slotSuffixLength, 0)], idKeyMarker)
 }
 
+// limitErrorPattern matches a node's limits on a request, and not a script's error such as "amount exceeds the limit".
+var limitErrorPattern = regexp.MustCompile(`^-(ERR|EXECABORT) .*\b(size|count|memory) .*exceeds the limit of \d+\r\n`)
+
 // mayConcernIDKey reports whether the command of an error reply might succeed without ONCE: the user may lack the permission
 // for the ID key, that key or its value may exceed a limit, and its expiry needs the time.
 func mayConcernIDKey(reply []byte) bool {
-	return bytes.HasPrefix(reply, []byte("-NOPERM ")) || bytes.Contains(reply, []byte("exceeds the limit")) ||
+	return bytes.HasPrefix(reply, []byte("-NOPERM ")) || limitErrorPattern.Match(reply) ||
 		bytes.Contains(reply, []byte("needs the current time"))
 }

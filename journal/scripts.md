@@ -54,3 +54,10 @@ The last is portable, and also limits the CPU that a flood takes. With event loo
 - The fault suite got `the command needs cluster version 9` for `EVAL_RO` at a node whose store was lost. The check took "has joined" for "knows the version".
   It now waits for the voters' confirmation of the settings, as the engine does for writes.
 - The mutation that omits the rollback survived at first, because the scenario's clients saw a stop flag and never ran.
+- Only the codes that a node itself sends were escaped. After a script's `READONLY card`, go-redis with three retries resent its pipeline,
+  and the `INCR` behind the script ran four times. `HasReservedErrorCode` now also has the codes of Redis on which libraries resend.
+- A cycle of 100 large scripts with short runs exceeded the cache. Each was compiled at every call and still counted as short, so 8 of 112 debits of
+  another client got `TRYAGAIN`. A run whose compilation takes over a quarter of the step limit now leaves the script's class unknown.
+  That alone did not help (1, 14 and 9 refusals): one compilation costs twice the reserved credit, and overdrew the bucket. Short scripts now also have a bucket of their own.
+  That did not suffice either (3, 11 and 12): the second run of a script without writes hit the cache, and restored its class. The first run now sets the class.
+- A command's arguments cost a step each, so a loop of `HMGET` with 1,000 fields of a 1 MiB hash ran for 22 ms. They now cost 8 more.

@@ -33,6 +33,18 @@ func connectGoRedis(target endpoint, isReader bool) redis.UniversalClient {
 	})
 }
 
+// A client with retries resends a whole pipeline after some error codes of its first command.
+func checkScriptErrorsCauseNoResend(t *testing.T, client redis.UniversalClient, keyPrefix string) {
+	for _, message := range []string{"READONLY card", "MASTERDOWN card", "NOREPLICAS card", "TRYAGAIN card"} {
+		key, pipeline := keyPrefix+message, client.Pipeline()
+		pipeline.Eval(t.Context(), "return redis.error_reply(ARGV[1])", []string{key}, message)
+		count := pipeline.Incr(t.Context(), key)
+		_, err := pipeline.Exec(t.Context())
+		require.ErrorContains(t, err, message)
+		requireResult(t, "1")(count.Result())
+	}
+}
+
 func checkGoRedis(t *testing.T, target endpoint) {
 	ctx, reader, writer := t.Context(), connectGoRedis(target, true), connectGoRedis(target, false)
 	defer reader.Close()
@@ -52,6 +64,10 @@ func checkGoRedis(t *testing.T, target endpoint) {
 		keys := []string{fmt.Sprint(target.Prefix, ":script:", index)}
 		requireResult(t, "1")(increment.Run(ctx, writer, keys).Result())
 		requireResult(t, "1")(read.RunRO(ctx, reader, keys).Result())
+	}
+
+	if target.Username == "" { // The fixture's user has refuse_resends.
+		checkScriptErrorsCauseNoResend(t, reader, target.Prefix)
 	}
 
 	pipeline := writer.Pipeline()

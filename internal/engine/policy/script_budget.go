@@ -11,6 +11,8 @@ const (
 	// scriptBurstCost bounds the scripts that run in a row, and so the delay of a lease renewal. It accumulates during one
 	// step of the visibility grid, which gives scripts about a quarter of an engine.
 	scriptBurstCost = 4
+	// maxShortScriptCost includes the compilation, which a flood of large scripts repeats by evicting them from the cache.
+	maxShortScriptCost = 0.25
 	// maxScriptDelay bounds a script's wait, during which later writes of its origin to its range wait too.
 	maxScriptDelay      = 250 * time.Millisecond
 	maxKnownScriptCount = 4096
@@ -29,8 +31,10 @@ const (
 // ScriptBudget limits the time that a leader's engine spends on scripts. Those whose last run was short go first, so a flood
 // of long ones does not displace them. The zero value is ready.
 type ScriptBudget struct {
-	bucket  tokenBucket
-	classes map[uint64]scriptClass
+	bucket tokenBucket
+	// shortBucket is charged only for short scripts, so that they still run after a compilation has overdrawn bucket.
+	shortBucket tokenBucket
+	classes     map[uint64]scriptClass
 	// shedsUntil is the time until which a class does not wait, because waiting absorbs only bursts.
 	shedsUntil [scriptClassCount]clock.Instant
 }
@@ -44,7 +48,9 @@ func (b *ScriptBudget) getClass(scriptHash uint64) scriptClass {
 
 // HasCapacity reports whether the scripts that scriptHash identifies may run now.
 func (b *ScriptBudget) HasCapacity(now clock.Instant, scriptHash uint64) bool {
-	return b.bucket.addCredit(now, scriptBurstCost/MaxVisibilityGrid.Seconds(), MaxVisibilityGrid) > Cost(b.getClass(scriptHash))
+	class, unitRate := b.getClass(scriptHash), 1/MaxVisibilityGrid.Seconds()
+	credit, shortCredit := b.bucket.addCredit(now, scriptBurstCost*unitRate, MaxVisibilityGrid), b.shortBucket.addCredit(now, unitRate, MaxVisibilityGrid)
+	return credit > Cost(class) || class == shortScript && shortCredit > 0
 }
 
 // DecideRefusal reports whether scripts that have lacked capacity for delay are refused. Otherwise they keep waiting.
@@ -59,10 +65,18 @@ func (b *ScriptBudget) DecideRefusal(now clock.Instant, scriptHash uint64, delay
 
 // RecordRun charges cost, which includes a compilation. isShort is about the run alone.
 func (b *ScriptBudget) RecordRun(scriptHash uint64, cost Cost, isShort bool) {
+	if b.getClass(scriptHash) == shortScript && b.shortBucket.credit > 0 {
+		b.shortBucket.credit -= cost
+	}
 	if b.bucket.credit -= cost; b.classes == nil || len(b.classes) >= maxKnownScriptCount {
 		b.classes = map[uint64]scriptClass{}
 	}
-	if b.classes[scriptHash] = longScript; isShort {
+	switch {
+	case !isShort:
+		b.classes[scriptHash] = longScript
+	case cost > maxShortScriptCost:
+		delete(b.classes, scriptHash)
+	default:
 		b.classes[scriptHash] = shortScript
 	}
 }

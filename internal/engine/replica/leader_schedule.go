@@ -150,7 +150,7 @@ func (e *Engine) evaluateScheduled(request *command.Request, records []storage.R
 	scheduledTime := now
 	scheduledTime.Latest = max(now.Latest, when.VisibleAt)
 	outcome := request.EvaluateEntry(records, scheduledTime, entryIndex)
-	e.scripts.recordEvaluation(request, outcome.ScriptCost)
+	defer e.scripts.recordEvaluation(request, outcome.ScriptCost) // The last record sets the class, and only this run can compile.
 	if len(outcome.Writes) == 0 && when != (rangelog.Schedule{}) && outcome.IsShort() {
 		immediate := request.EvaluateEntry(records, now, entryIndex)
 		if e.scripts.recordEvaluation(request, immediate.ScriptCost); len(immediate.Writes) == 0 && bytes.Equal(immediate.Reply, outcome.Reply) {

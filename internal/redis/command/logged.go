@@ -19,7 +19,7 @@ func NewLoggedRead(read *Request) (*Request, error) {
 	commands = append(commands, [][]byte{[]byte("expireat"), read.Keys[0], []byte("0"), []byte("GT")})
 	logged, err := ParseTransaction(read.protocol, nil, commands)
 	if err == nil {
-		logged.isLoggedRead, logged.isSingleCommand = true, read.kind == kindSingle
+		logged.isLoggedRead, logged.isSingleCommand, logged.Scripts = true, read.kind == kindSingle, read.Scripts
 	}
 	return logged, err
 }

@@ -177,7 +177,7 @@ func (e *evaluation) storeOnceReply(o *operation) error {
 // appendStoredReply appends stored in protocolVersion, if it is exactly one RESP2 reply of a write. A client can store
 // any bytes in an id-key, and they must not break the framing of another client's replies.
 func appendStoredReply(reply []byte, protocolVersion int, stored []byte, isScript bool) (_ []byte, isValid bool) {
-	if outcome := protocol.ClassifyReply(stored); outcome != protocol.Succeeded && outcome != protocol.Rejected {
+	if protocol.HasReservedErrorCode(stored) {
 		return nil, false
 	}
 	for remainingCount, isFirst := 1, true; remainingCount > 0; isFirst = false {

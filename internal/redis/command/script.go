@@ -141,7 +141,7 @@ func (s *Spec) AppendShortScriptReply(reply []byte, protocolVersion int, compile
 
 // escapeErrorCode prefixes ERR to the error reply at offset start if clients act on its code, such as MOVED or NOAUTH.
 func escapeErrorCode(reply []byte, start int) []byte {
-	if outcome := protocol.ClassifyReply(reply[start:]); outcome == protocol.Succeeded || outcome == protocol.Rejected {
+	if !protocol.HasReservedErrorCode(reply[start:]) {
 		return reply
 	}
 	return slices.Insert(reply, start+1, []byte("ERR ")...)

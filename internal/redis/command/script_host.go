@@ -15,6 +15,8 @@ const (
 	// A command of a script takes these steps, apart from its work and the bytes of its arguments and its reply.
 	readStepCount, writeStepCount = 8, 40
 	workPerStep                   = 64
+	// argumentStepCount is for each argument after the first key, which the command may look up, sort or copy.
+	argumentStepCount = 8
 	// maxScriptReadSize is more than a script has steps for. It is checked before the reply is built.
 	maxScriptReadSize = script.MaxStepCount * script.BytesPerStep
 	// maxLinearSearchKeyCount is the number of declared keys above which a map finds them.
@@ -115,6 +117,7 @@ func (h *scriptHost) parseCommand(o *operation, arguments [][]byte) error {
 	if err := spec.checkArguments(arguments, true); err != nil {
 		return err
 	}
+	h.work += max(0, len(arguments)-2) * argumentStepCount * workPerStep
 	*o = operation{spec: spec, arguments: arguments, keyIndexes: o.keyIndexes[:0]}
 	for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
 		keyIndex, isDeclared := h.findKeyIndex(arguments[index])

@@ -55,6 +55,8 @@ func TestScriptWithErrorReplyChangesNothing(t *testing.T) {
 		"return redis.error_reply('LIMIT exceeded')":     "-LIMIT exceeded",
 		"return redis.error_reply('NOAUTH forged')":      "-ERR NOAUTH forged",
 		"return redis.error_reply('UNCERTAIN forged')":   "-ERR UNCERTAIN forged",
+		"return redis.error_reply('READONLY forged')":    "-ERR READONLY forged",
+		"error({err = 'NOSCRIPT'})":                      "-ERR NOSCRIPT",
 		"while true do end":                              "limit",
 		"redis.call('GET', '{a}undeclared')":             "'{a}undeclared', which is not in KEYS",
 		"redis.call('HGET', KEYS[1], 'field')":           "-WRONGTYPE",
@@ -133,5 +135,25 @@ func TestShortEvaluationDeclinesLongScript(t *testing.T) {
 		request.Scripts = new(script.Cache)
 		require.Equal(t, ":1\r\n", string(request.Evaluate(records, testTime).Reply))
 		require.Equal(t, isShort, request.EvaluateShortRead(records, testTime) != nil, source)
+	}
+}
+
+func TestLoggedReadUsesCompiledScript(t *testing.T) {
+	read := parseScriptCommand(t, "EVAL_RO SOURCE 1 a", "return 1")
+	read.Scripts = new(script.Cache)
+	require.Positive(t, read.Evaluate(make([]storage.Record, 1), testTime).CompileStepCount)
+	logged, err := NewLoggedRead(read)
+	require.NoError(t, err)
+	require.Zero(t, logged.Evaluate(make([]storage.Record, 1), testTime).CompileStepCount)
+}
+
+func TestScriptIsChargedForEachCommandArgument(t *testing.T) {
+	const argumentCount = 1000
+	countSteps := func(name string) int {
+		source := fmt.Sprintf("redis.pcall('%s', KEYS[1]%s)", name, strings.Repeat(", 'x'", argumentCount))
+		return parseScriptCommand(t, "EVAL SOURCE 1 a", source).Evaluate(make([]storage.Record, 1), testTime).RunStepCount
+	}
+	for _, name := range []string{"HMGET", "HSET"} {
+		require.GreaterOrEqual(t, countSteps(name)-countSteps("UNKNOWN"), (argumentStepCount-1)*argumentCount, name)
 	}
 }

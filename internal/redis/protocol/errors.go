@@ -62,6 +62,20 @@ func ClassifyReply(reply []byte) Outcome {
 	return classifyError(reply[1:])
 }
 
+// HasReservedErrorCode reports whether an encoded reply is an error after which a client library may reconnect, or resend
+// the command or its whole pipeline. Users' data must not produce such a reply.
+func HasReservedErrorCode(reply []byte) bool {
+	if outcome := ClassifyReply(reply); outcome != Rejected {
+		return outcome != Succeeded
+	}
+	switch string(getErrorCode(reply[1:])) {
+	case "ASK", "MASTERDOWN", "NOREPLICAS", "NOSCRIPT", "READONLY", "REDIRECT":
+		return true
+	default:
+		return false
+	}
+}
+
 func classifyError(text []byte) Outcome {
 	switch string(getErrorCode(text)) {
 	case "UNCERTAIN":

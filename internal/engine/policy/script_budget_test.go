@@ -1,0 +1,26 @@
+package policy
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+)
+
+// More large scripts than a cache holds are compiled at each call, however short their runs are.
+func TestRepeatedCompilationsLeaveCapacityForShortScripts(t *testing.T) {
+	const debitHash, largeScriptHash = 1, 2
+	budget, now := new(ScriptBudget), clock.Instant(0).Add(time.Hour)
+	require.True(t, budget.HasCapacity(now, debitHash))
+	budget.RecordRun(debitHash, 0.1, true)
+	for budget.HasCapacity(now, largeScriptHash) {
+		budget.RecordRun(largeScriptHash, 2.1, true)
+	}
+	debitCount := 0
+	for ; debitCount < 100 && budget.HasCapacity(now, debitHash); debitCount++ {
+		budget.RecordRun(debitHash, 1.0/32, true)
+	}
+	require.Equal(t, 32, debitCount)
+}
