@@ -69,7 +69,7 @@ run_scenario() {
   fi
   printf '%s: ' "$scenario ${binary##*/}"
   if [[ $binary == */client ]]; then
-    run_clientbench "$READER_CPUS" client --rate "$rate" --warmup "${warmup_seconds}s" --duration "${ROUND_SECONDS}s" | sed 's/^client: //' | paste -s
+    run_clientbench "$READER_CPUS" client --rate "$rate" --warmup "${warmup_seconds}s" --duration "${ROUND_SECONDS}s" 2>&1 | sed 's/^client: //' | paste -s || true
   else
     measure_proxy "$binary" "$rate"
   fi
