@@ -47,6 +47,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [SCAN, cluster clients and WATCH](scan.md)
 - [Why nodes do not refuse clients with old slot maps](slot-map-assumptions.md)
 - [The proxy on package routing](proxy-routing.md)
+- [The proxy on event loops](proxy-event-loops.md)
 - [Hashes](hashes.md)
 - [Scripts: where they run, and how they are paced](scripts.md)
 - [The Lua interpreter](lua-interpreter.md)

@@ -26,7 +26,7 @@ Check p99 in ms, with one copy stopped for 10 ms at a time, 16% of the time:
 | 4 | The same | 53, 6.5, 7.6, 21, 4.1 | 18.7, 12.9, 11.1, 10.4, 10.7 |
 | 4 | **Also up to 20 ms later while connections keep answering** | 22, 6.2, 4.4, 5.0, 6.9 | |
 
-The target of 2 ms is not shown. It needs a run on a quiet machine.
+[Later runs](proxy-event-loops.md), in which the nodes had CPUs of their own, gave 1.5 to 2.4 ms.
 
 | CPU for each check, in µs | |
 |---|---|

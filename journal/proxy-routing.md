@@ -17,7 +17,7 @@ A relayed read fails once each node has refused it, since its client has retries
 
 The dry run of a split `DEL` at first got `NOPERM` for a user with `require_deadline`, because read links have no deadline. It now sends one.
 
-35 scripts of `MULTI`, `WATCH`, `HELLO` and `CLIENT` get the same replies from a node and the proxy. The state types stay separate: a node keeps arguments and versions, the proxy encoded bytes and a link, and only two limit checks are common.
+35 scripts of `MULTI`, `WATCH`, `HELLO` and `CLIENT` get the same replies from a node and the proxy. The state types stay separate: a node keeps arguments and versions, the proxy encoded bytes and a link, and they share only the limits and errors. The guards for `_PIPELINED` are separate too: the node must also see unparsed input, and both use `protocol.ForbidResend`.
 
 ## Memory
 
@@ -53,4 +53,4 @@ Each row below adds one change to the row above it. The runs took 3 s.
 I expected the collector to limit the rate. With one thread, `GOGC=800` took the p99 of the first row to 2.5 to 4.8 ms, but left it saturated.
 
 **The aims of 2 ms and 45 µs at 25,000 are missed.** In profiles of one thread on a loaded machine, system calls took 49 to 57% of the time, and a check's two `sendto` alone 34%, or about 24 µs. On loopback they include the receiver's TCP stack.
-Further threads add wake-ups of idle ones. What is left to try: replies out of order from the node, so that several checks share one `sendto` without waiting for each other; and an event loop for each thread, with its own links.
+Further threads add wake-ups of idle ones. [The next entry](proxy-event-loops.md) tries event loops, and several checks in one `sendto`.
