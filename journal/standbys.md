@@ -32,6 +32,10 @@ with two down 3 of 5, 3 of 4 and 4 of 5. No step tolerates fewer failures than t
   The cost is that a disaster which takes as many candidate sites as there are voters needs `--assume-powered-off`. Hence the default is one standby fewer than the voters.
 - **Removed users.** Three replaced voters that are cut off together are a majority by their own configuration. `leasekv user` now reports `NOT in force` if it misses that many candidates after a move.
 - **Changed addresses** were read only from a file of the node's own version, and a cluster that is down cannot update the file. A configuration now records the operator's last version.
+  That did not suffice for a node that was down during an automatic move, as every voter is whose relocation exceeds the delay. The move outranked its address change, so the peers kept
+  sending to the old address, and it never learned of the move, even after a restart. Such a node now fetches a candidate's configuration from the admin port, and applies the addresses to that.
+  A higher rank for the address change would undo the move instead. Unlike the fetch in [absent-node-never-rejoins.md](bugs/absent-node-never-rejoins.md), this one accepts only automatic successors of the node's file.
+- **`site promote`** of a voting standby reported success and changed nothing, so the site later lost its role. It now keeps the role.
 
 ## Results
 

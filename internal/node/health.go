@@ -87,6 +87,7 @@ func (s *server) startHealthChecks() (func() error, error) {
 	ages := map[status.ProblemKind]int{}
 	var group sync.WaitGroup
 	group.Go(func() { runPeriodically(ctx, healthInterval, func() { s.logProblems(ages) }) })
+	group.Go(func() { runPeriodically(ctx, healthInterval, func() { s.reapplyAddressChange(ctx) }) })
 	go runPeriodically(ctx, diskProbeInterval, func() { // The stop does not wait for a disk that hangs.
 		for s.probeDisk() > status.SlowSyncMs*time.Millisecond && ctx.Err() == nil {
 			time.Sleep(healthInterval)

@@ -10,6 +10,11 @@ import (
 	"github.com/leasekv/leasekv/internal/network/transport"
 )
 
+// sendConfiguration is for a peer that has this node's old address. The engine offers its configuration only after an exchange, which then fails.
+func (s *server) sendConfiguration(id topology.NodeID) {
+	s.transport.GetShardNetwork(topology.Shard{Count: s.directory.GetShardCount()}).Send(id, transport.SnapshotChannel, message.AppendConfiguration(nil, s.GetCluster()))
+}
+
 func (s *server) openTransport() (_ func() error, err error) {
 	options := transport.Options{
 		NodeID: s.self.ID, ListenAddress: s.listenAddresses.Peer, LeasePeriod: s.options.Config.LeasePeriod, Resolver: s.resolver,
@@ -18,10 +23,7 @@ func (s *server) openTransport() (_ func() error, err error) {
 		MaxPendingHandshakes: s.getMaxUntrustedConnections(),
 		ReportRemoval:        s.stopAfterRemoval,
 		MemoryBytes:          s.capacity.limits.GetBaseMemoryBytes() / 4,
-		// The engine offers its configuration only after an exchange, which fails while the peer has this node's old address.
-		ReportOutdatedPeer: func(id topology.NodeID) {
-			s.transport.GetShardNetwork(topology.Shard{Count: s.directory.GetShardCount()}).Send(id, transport.SnapshotChannel, message.AppendConfiguration(nil, s.GetCluster()))
-		},
+		ReportOutdatedPeer:   s.sendConfiguration,
 		ReportReplacement: func(id topology.NodeID, channel transport.Channel) {
 			if channel == transport.RequestChannel {
 				s.callShards(func(engine *replica.Engine) { engine.ObserveReplacement(id) })

@@ -71,7 +71,7 @@ func (c *Cluster) RemoveSite(name string) (*Cluster, error) {
 }
 
 // SetVoterRole promotes or demotes a site. It refuses a demotion that leaves too few voter sites.
-// If a standby has the site's role, either takes it from the standby.
+// If a standby has the site's role, either takes it from the standby. A promoted standby that votes keeps that role permanently.
 func (c *Cluster) SetVoterRole(name string, isVoter bool) (*Cluster, error) {
 	if err := c.checkSite(name); err != nil {
 		return nil, err
@@ -82,6 +82,7 @@ func (c *Cluster) SetVoterRole(name string, isVoter bool) (*Cluster, error) {
 		return c.SetVoterRole(standby.Name, false)
 	}
 	d := c.newDraft()
+	d.findSite(name).ReplacedSite = ""
 	hasVotes := slices.ContainsFunc(d.voterSites, func(row []string) bool { return slices.Contains(row, name) })
 	if site := d.findSite(name); site.IsVoter != isVoter || isVoter && !hasVotes {
 		site.IsVoter = isVoter

@@ -13,6 +13,31 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func (d *deployment) waitForReplacement(site, standby string) {
+	waitUntil(d.t, func() error {
+		if report := d.runTool("status"); !strings.Contains(report, "standby "+standby+" votes instead of "+site) || strings.Contains(report, "are moving") {
+			return fmt.Errorf("the status lacks a completed replacement:\n%s", report)
+		}
+		return nil
+	})
+}
+
+func TestVoterChangesItsAddressAfterItsReplacement(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, []string{"a", "b", "c", "d"})
+	keys := d.writeKeys("a-0", 20)
+	d.runTool("site", "demote", "d")
+	d.runTool("site", "set-standbys", "d")
+	d.runTool("config", "set", "standby_delay=1s")
+	d.stopNode("c-0", syscall.SIGKILL)
+	d.waitForReplacement("c", "d")
+	// The delay prevents the return of the role, because moveNodes waits until every node has the version of the file.
+	d.requireRefusal("is stored, but has not reached c-0", "config", "set", "standby_delay=1h")
+	d.moveNodes("c-0")
+	d.requireKeys("c-0", keys)
+	require.NotNil(t, d.loadConfig().Cluster.FindReplacement("c"), "the address change has undone the automatic move")
+}
+
 func TestStandbyReplacesAVoter(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t, []string{"a", "b", "c", "d"})
@@ -24,12 +49,7 @@ func TestStandbyReplacesAVoter(t *testing.T) {
 	d.runTool("config", "set", "standby_delay=1s")
 
 	d.stopNode("c-0", syscall.SIGKILL)
-	waitUntil(t, func() error {
-		if report := d.runTool("status"); !strings.Contains(report, "standby d votes instead of c") || strings.Contains(report, "are moving") {
-			return fmt.Errorf("the status lacks a completed replacement:\n%s", report)
-		}
-		return nil
-	})
+	d.waitForReplacement("c", "d")
 	d.stopNode("b-0", syscall.SIGKILL)
 	d.requireKeys("d-0", keys)
 
