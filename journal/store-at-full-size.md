@@ -59,6 +59,8 @@ Each had seconds of 10 ms, and none was clearly better. Direct reads save CPU ti
 
 The cause was the deletion of collected segments. With `fio` at 37,500 reads a second, p99 was 0.4 to 1.0 ms beside 140 MB/s of writes and syncs. Beside truncations of 64 MiB it was 1.7 to 1.9, and p99.9 was 5 to 7 ms.
 So removed segments and checkpoints are now truncated by 1 to 8 MiB every 16 ms. Checkpoints follow the log's rate. A first version counted only sealed segments, so that each seal allowed a burst.
+A truncation changes the inode, so it also destroyed hard-linked copies and files that `tar` had open. A link count of zero excludes only the first. The store therefore also requests a write lease (`F_SETLEASE`),
+which the kernel refuses while the file is open elsewhere. Without both, it only closes the file.
 
 Alternating runs of 20 s with both changes, in ms:
 

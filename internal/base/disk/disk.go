@@ -40,6 +40,8 @@ type File interface {
 	ReadCached(buffer []byte, offset int64) CacheResult
 	GetSize() (int64, error)
 	Truncate(size int64) error
+	// IsLastReference reports whether the file is known to have no hard link, and no other open descriptor in any process.
+	IsLastReference() bool
 	Chmod(mode fs.FileMode) error
 	// WriteBack waits until the disk has received the range, without making it durable. Its error is that of a failed
 	// sync, and no later sync reports it again.

@@ -37,6 +37,23 @@ func (f osFile) ReadCached(buffer []byte, offset int64) (result CacheResult) {
 	return result
 }
 
+// IsLastReference relies on the kernel's refusal of a write lease while the file is open elsewhere.
+func (f osFile) IsLastReference() (isLast bool) {
+	_ = f.callWithDescriptor("fcntl", func(descriptor int) error { // An error leaves isLast false.
+		var status unix.Stat_t
+		if err := unix.Fstat(descriptor, &status); err != nil || status.Nlink > 0 {
+			return err
+		}
+		_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_WRLCK)
+		if err == nil {
+			_, err = unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_UNLCK)
+		}
+		isLast = err == nil
+		return err
+	})
+	return isLast
+}
+
 func (f osFile) WriteBack(offset, length int64) error {
 	return f.callWithDescriptor("sync_file_range", func(descriptor int) error {
 		return unix.SyncFileRange(descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)

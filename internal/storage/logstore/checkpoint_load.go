@@ -131,10 +131,12 @@ func (l *checkpointLoader) loadParts(startOffset int64, totals *indexWriter) {
 	writers := make([]indexWriter, 2*getOpenWorkerCount(len(l.parts)/minWorkerPartCount/2)+1) // Half of them wait for the disk.
 	for writerIndex := range writers {
 		group.Go(func() {
+			var writer indexWriter // The elements of writers share cache lines.
 			buffer := disk.NewAlignedBuffer(int(min(l.partBytes, l.fileBytes)) + partOverlapBytes)
 			for partIndex := l.takenCount.Add(1) - 1; partIndex < int64(len(l.parts)); partIndex = l.takenCount.Add(1) - 1 {
-				l.loadPart(partIndex, buffer, &writers[writerIndex])
+				l.loadPart(partIndex, buffer, &writer)
 			}
+			writers[writerIndex] = writer
 		})
 	}
 	group.Wait()

@@ -24,7 +24,10 @@ func writeUnevenRanges(t *testing.T, store *Store, version uint64) {
 }
 
 func getIndexTotals(store *Store) []int64 {
-	totals := append([]int64{store.entryCount, store.liveBytes, store.metadataBytes}, store.segmentLiveBytes[:64]...)
+	totals := []int64{store.entryCount, store.liveBytes, store.metadataBytes}
+	for segmentIndex := range 64 {
+		totals = append(totals, store.segmentLiveBytes.getBytes(segmentIndex))
+	}
 	for rangeID := range store.getRangeLimit() {
 		r := store.getRange(rangeID)
 		totals = append(totals, r.keyCount.Load(), r.keyBytes.Load(), r.tombstoneCount, int64(r.latestTombstoneVersion))

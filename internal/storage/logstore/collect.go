@@ -104,7 +104,7 @@ func (s *Store) chooseVictim() (victim *segment) {
 	highestBenefit := 0.0
 	for _, sealed := range slices.Concat(s.segments, s.coldSegments) {
 		isEligible := sealed.isCold && sealed != s.collector.output || sealed.number < s.firstReplayedNumber && !sealed.isCold
-		share := float64(s.segmentLiveBytes[sealed.segmentIndex]) / float64(sealed.size+1)
+		share := float64(s.segmentLiveBytes.getBytes(sealed.segmentIndex)) / float64(sealed.size+1)
 		benefit := (1 - share) / (share + 0.01) * math.Sqrt(float64(s.lastSegmentNumber-sealed.number+1))
 		if isEligible && share < maxVictimLivePercent/100.0 && benefit > highestBenefit {
 			victim, highestBenefit = sealed, benefit
@@ -155,7 +155,7 @@ func (s *Store) newSequentialReader(source *segment, y *yielder) io.ReaderAt {
 func (s *Store) getLiveBytes(holder *segment) int64 {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	return s.segmentLiveBytes[holder.segmentIndex]
+	return s.segmentLiveBytes.getBytes(holder.segmentIndex)
 }
 
 func (s *Store) deleteVictim() error {
@@ -296,8 +296,8 @@ func (s *Store) applyMoves(moves []move) error {
 		// Readers may use the copy at once, and a checkpoint that has it is not published unless the write succeeds.
 		atomic.StoreUint64(&found.Location, uint64(pending.target))
 		s.cache.MoveRecord(pending.key, s.identifyRecord(pending.source), s.identifyRecord(pending.target).Address)
-		s.segmentLiveBytes[pending.source.GetSegmentIndex()] -= int64(pending.source.GetSize())
-		s.segmentLiveBytes[pending.target.GetSegmentIndex()] += int64(pending.source.GetSize())
+		s.segmentLiveBytes.addBytes(pending.source.GetSegmentIndex(), -int64(pending.source.GetSize()))
+		s.segmentLiveBytes.addBytes(pending.target.GetSegmentIndex(), int64(pending.source.GetSize()))
 		buffer = index.AppendMove(buffer, pending.rangeID, found)
 		header.WriteCount++
 		s.changeCount++

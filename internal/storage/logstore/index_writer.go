@@ -26,11 +26,33 @@ func (t *rangeTable) getRange(rangeID topology.RangeID) *rangeIndex {
 
 func (t *rangeTable) getRangeLimit() topology.RangeID { return topology.RangeID(t.rangeLimit.Load()) }
 
+// segmentByteCounts has a count for each segment index up to the highest that was used.
+type segmentByteCounts []int64
+
+func (c *segmentByteCounts) getBytes(segmentIndex int) int64 {
+	if segmentIndex >= len(*c) {
+		return 0
+	}
+	return (*c)[segmentIndex]
+}
+
+func (c *segmentByteCounts) addBytes(segmentIndex int, delta int64) {
+	if segmentIndex >= len(*c) {
+		*c = append(*c, make([]int64, segmentIndex+1-len(*c))...)
+	}
+	(*c)[segmentIndex] += delta
+}
+
+// raiseBytes sets the count to minBytes if it is lower.
+func (c *segmentByteCounts) raiseBytes(segmentIndex int, minBytes int64) {
+	c.addBytes(segmentIndex, max(minBytes-c.getBytes(segmentIndex), 0))
+}
+
 // indexWriter changes ranges in memory, and sums up the effects. A running store has one, which writeMutex guards.
 // Open uses one for each of its goroutines, on different ranges.
 type indexWriter struct {
 	*rangeTable
-	segmentLiveBytes          [record.MaxSegmentCount]int64
+	segmentLiveBytes          segmentByteCounts
 	liveBytes                 int64 // Of the records that the index refers to.
 	entryCount, metadataBytes int64
 	changeCount               int64 // The writes and moves that were replayed or logged.
@@ -38,8 +60,8 @@ type indexWriter struct {
 }
 
 func (w *indexWriter) addTotals(other *indexWriter) {
-	for segmentIndex, liveBytes := range &other.segmentLiveBytes {
-		w.segmentLiveBytes[segmentIndex] += liveBytes
+	for segmentIndex, liveBytes := range other.segmentLiveBytes {
+		w.segmentLiveBytes.addBytes(segmentIndex, liveBytes)
 	}
 	w.liveBytes += other.liveBytes
 	w.entryCount += other.entryCount
@@ -75,7 +97,7 @@ func (w *indexWriter) accountRecord(storedRange *rangeIndex, removed, added reco
 		if changed == 0 {
 			return
 		}
-		w.segmentLiveBytes[changed.GetSegmentIndex()] += sign * int64(changed.GetSize())
+		w.segmentLiveBytes.addBytes(changed.GetSegmentIndex(), sign*int64(changed.GetSize()))
 		w.liveBytes += sign * int64(changed.GetSize())
 		w.entryCount += sign
 		if changed.IsTombstone() {

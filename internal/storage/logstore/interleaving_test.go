@@ -117,9 +117,9 @@ func (r *interleaving) runStep() {
 // checkReplayedEntries requires that replay refers to no record that collection takes for garbage.
 func (r *interleaving) checkReplayedEntries() {
 	replayed := r.openOn(r.fileSystem.Clone(), nil)
-	for segmentIndex, liveBytes := range &replayed.segmentLiveBytes {
-		if liveBytes > r.store.segmentLiveBytes[segmentIndex] {
-			r.t.Fatalf("segment index %d has %d live bytes after replay, and %d in memory", segmentIndex, liveBytes, r.store.segmentLiveBytes[segmentIndex])
+	for segmentIndex, liveBytes := range replayed.segmentLiveBytes {
+		if liveBytes > r.store.segmentLiveBytes.getBytes(segmentIndex) {
+			r.t.Fatalf("segment index %d has %d live bytes after replay, and %d in memory", segmentIndex, liveBytes, r.store.segmentLiveBytes.getBytes(segmentIndex))
 		}
 	}
 	require.NoError(r.t, replayed.Close())

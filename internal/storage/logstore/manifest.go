@@ -105,7 +105,7 @@ func (s *Store) prepareSamples(listed manifest) error {
 		if !opened.isCold || opened.sample.size == opened.size {
 			continue
 		}
-		if err := s.repairTail(opened, getLiveEndOffsets()[opened.segmentIndex]); err != nil {
+		if err := s.repairTail(opened, getLiveEndOffsets().getBytes(opened.segmentIndex)); err != nil {
 			return err
 		}
 	}
@@ -113,23 +113,23 @@ func (s *Store) prepareSamples(listed manifest) error {
 }
 
 // findLiveEndOffsets returns the end of the last live record of each segment index. A cold segment is durable up to there.
-func (s *Store) findLiveEndOffsets() []int64 {
-	endOffsets, workerCount := make([]int64, record.MaxSegmentCount), getOpenWorkerCount(int(s.getRangeLimit()))
+func (s *Store) findLiveEndOffsets() *segmentByteCounts {
+	endOffsets, workerCount := new(segmentByteCounts), getOpenWorkerCount(int(s.getRangeLimit()))
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	for firstID := range topology.RangeID(workerCount) {
 		group.Go(func() {
-			found := make([]int32, record.MaxSegmentCount)
+			var found segmentByteCounts
 			for rangeID := firstID; rangeID < s.getRangeLimit(); rangeID += topology.RangeID(workerCount) {
 				for next := range s.iterateRangeEntries(rangeID) {
 					live := record.Location(next.Location)
-					found[live.GetSegmentIndex()] = max(found[live.GetSegmentIndex()], int32(live.GetOffset())+int32(live.GetSize()))
+					found.raiseBytes(live.GetSegmentIndex(), live.GetOffset()+int64(live.GetSize()))
 				}
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			for segmentIndex, offset := range found {
-				endOffsets[segmentIndex] = max(endOffsets[segmentIndex], int64(offset))
+				endOffsets.raiseBytes(segmentIndex, offset)
 			}
 		})
 	}

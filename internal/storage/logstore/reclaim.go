@@ -12,7 +12,7 @@ import (
 // Each idleStepInterval frees 1/reclaimDivisor of the backlog, which follows the rate of deletions with a delay of a second.
 const reclaimDivisor = 64
 
-// reclaimer has the files whose removal is durable, and which nobody reads.
+// reclaimer has the files whose removal is durable, and which the store no longer reads.
 type reclaimer struct {
 	mutex        sync.Mutex
 	files        []removedFile
@@ -56,6 +56,7 @@ func (s *Store) queueReclaim(held *removedFile, removalErr error) error {
 }
 
 // reclaimFiles frees and closes the queued files, at once if the store closes or space is short.
+// It only closes a file that has a hard link or that another program has open, since a truncation would destroy their data.
 func (s *Store) reclaimFiles() (err error) {
 	r := &s.reclaimer
 	r.mutex.Lock()
@@ -64,9 +65,10 @@ func (s *Store) reclaimFiles() (err error) {
 	r.mutex.Unlock()
 	for _, file := range files {
 		for file.size > 0 {
+			isShared := !file.IsLastReference()
 			r.mutex.Lock()
 			stepBytes := min(max(r.backlogBytes/reclaimDivisor, s.options.minSegmentBytes), s.getBurstBytes(), file.size)
-			if err != nil || s.isClosing() || s.availableBytes.Load() < s.options.DiskReserveBytes+r.backlogBytes {
+			if err != nil || isShared || s.isClosing() || s.availableBytes.Load() < s.options.DiskReserveBytes+r.backlogBytes {
 				stepBytes = file.size
 			}
 			r.backlogBytes -= stepBytes

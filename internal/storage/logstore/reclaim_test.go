@@ -1,7 +1,11 @@
 package logstore
 
 import (
+	"bytes"
+	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,4 +69,48 @@ func TestReadOfSegmentThatIsTruncatedMeanwhileFindsMovedRecord(t *testing.T) {
 	}}
 	requireValue(t, h.store, 0, []byte("frozen"))
 	require.NotContains(t, h.store.segments, victim)
+}
+
+func TestRemovedFilesStayIntactForHardLinksAndOtherReaders(t *testing.T) {
+	for _, usesLinks := range []bool{true, false} {
+		store, err := Open(t.TempDir(), Options{minSegmentBytes: 4 << 10, isManual: true})
+		require.NoError(t, err)
+		writeCheckpoint := func(version uint64) {
+			writes := buildWrites(0, 2000, storage.Record{Version: version, Exists: true})
+			require.NoError(t, store.Apply([]storage.Update{{Writes: writes}}))
+			require.NoError(t, store.startSegment())
+			require.NoError(t, store.writeCheckpoint(store.getActiveSegment().number))
+			require.NoError(t, store.copyCheckpointIfDue())
+		}
+		writeCheckpoint(1)
+		linkDirectory, readers, expectedContents := t.TempDir(), map[string]*os.File{}, map[string][]byte{}
+		for _, name := range []string{store.segments[0].getName(), checkpointName, checkpointCopyName} {
+			expectedContents[name], err = os.ReadFile(store.getPath(name))
+			require.NoError(t, err)
+			require.Greater(t, int64(len(expectedContents[name])), store.getBurstBytes(), name)
+			if usesLinks {
+				err = os.Link(store.getPath(name), filepath.Join(linkDirectory, name))
+			} else {
+				readers[name], err = os.Open(store.getPath(name))
+			}
+			require.NoError(t, err)
+		}
+		victim := store.segments[0]
+		writeCheckpoint(2)
+		finishCollection(t, store)
+		require.NoFileExists(t, store.getPath(victim.getName()))
+		require.NoError(t, store.Close())
+		for name, expected := range expectedContents {
+			if usesLinks {
+				readers[name], err = os.Open(filepath.Join(linkDirectory, name))
+				require.NoError(t, err)
+			}
+			content, err := io.ReadAll(readers[name])
+			require.NoError(t, err)
+			require.NoError(t, readers[name].Close())
+			if !bytes.Equal(content, expected) {
+				t.Errorf("%s has %d bytes, expected its original %d (usesLinks=%v)", name, len(content), len(expected), usesLinks)
+			}
+		}
+	}
 }

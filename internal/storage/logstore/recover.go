@@ -95,7 +95,7 @@ func (s *Store) recoverLog(requiredAddress record.LogAddress, revision uint64) e
 	if revision < checkpointRevision {
 		purgeRecords = s.purgeUpToFloors()
 	}
-	for segmentIndex, liveBytes := range &s.segmentLiveBytes {
+	for segmentIndex, liveBytes := range s.segmentLiveBytes {
 		if liveBytes == 0 {
 			continue
 		}
@@ -132,7 +132,7 @@ func (s *Store) openSyncMark() (markAddress uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	mark, err := (&record.Reader{File: s.syncMarkFile}).ReadAfterOwner()
+	mark, err := (&record.Reader{File: s.syncMarkFile, ChunkBytes: disk.BlockBytes}).ReadAfterOwner()
 	if err == nil {
 		err = mark.DecodeIntegers(record.SyncMarkKind, &markAddress)
 	} else if errors.Is(err, record.ErrInvalidRecord) { // The last write of the mark may be torn.

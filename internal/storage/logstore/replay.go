@@ -103,7 +103,7 @@ func (s *Store) decodeSegment(d *decodedSegment, source *segment) {
 		d.partitions[index] = replayedBatch{source.segmentIndex, append(partition.headers[:0], record.UpdateHeader{}), partition.entries[:0]}
 	}
 	d.reader.ResetTo(source.file)
-	d.reader.ChunkBytes = sampleBytes
+	d.reader.ChunkBytes = min(record.GetChunkBytes(source.size), sampleBytes)
 	var start record.Record
 	if start, d.startErr = d.reader.ReadAfterOwner(); d.startErr == nil {
 		d.startErr = start.DecodeIntegers(record.SegmentStartKind, &d.previousEnd)
@@ -130,7 +130,8 @@ func (s *Store) decodeContent(d *decodedSegment) (err error) {
 
 // decodeBatches ends at the first invalid batch that no summary replaces.
 func (s *Store) decodeBatches(d *decodedSegment) error {
-	d.reader.File, d.reader.ChunkBytes = &prefetchingReader{file: d.source.file, distance: 8 * record.ReadChunkBytes}, 0
+	d.reader.File = &prefetchingReader{file: d.source.file, distance: 8 * record.ReadChunkBytes}
+	d.reader.ChunkBytes = record.GetChunkBytes(d.source.size)
 	for {
 		d.endAddress = d.source.getAddress(d.reader.Offset)
 		if err := s.readBatch(&d.reader, d.source.segmentIndex, &d.batch); errors.Is(err, record.ErrInvalidRecord) {
@@ -160,12 +161,14 @@ type segmentAppliers struct {
 func (s *Store) startAppliers(partitionCount int) *segmentAppliers {
 	a := &segmentAppliers{queues: make([]chan *decodedSegment, partitionCount), writers: make([]indexWriter, partitionCount)}
 	for index := range partitionCount {
-		a.queues[index], a.writers[index].rangeTable = make(chan *decodedSegment, partitionCount), &s.rangeTable
+		a.queues[index] = make(chan *decodedSegment, partitionCount)
 		a.group.Go(func() {
+			writer := indexWriter{rangeTable: &s.rangeTable} // The elements of a.writers share cache lines.
 			for d := range a.queues[index] {
-				a.writers[index].replayBatch(&d.partitions[index])
+				writer.replayBatch(&d.partitions[index])
 				d.applying.Done()
 			}
+			a.writers[index] = writer
 		})
 	}
 	return a

@@ -125,7 +125,11 @@ type stagingProgress struct {
 
 // readStagingProgress validates every update of the file, up to the one with Applied.
 func (s *Store) readStagingProgress(file disk.File) (progress stagingProgress, _ error) {
-	reader := &record.Reader{File: file}
+	fileBytes, err := file.GetSize()
+	if err != nil {
+		return progress, err
+	}
+	reader := &record.Reader{File: file, ChunkBytes: record.GetChunkBytes(fileBytes)}
 	owner, err := reader.ReadRecord()
 	if err == nil && (!owner.IsOwner() || storage.DecodeOwner(owner.GetBody()).InstanceID != s.getInstanceID()) {
 		return progress, errUnusableStagingFile
@@ -157,7 +161,8 @@ func (s *Store) readStagingProgress(file disk.File) (progress stagingProgress, _
 func (s *Store) applyStagedUpdates(file disk.File, progress stagingProgress, applyUpdates func(...storage.Update) error) error {
 	// A crash leaves about this much garbage, a quarter of the space at which the node pauses.
 	markIntervalBytes := s.options.DiskReserveBytes / 32
-	for reader := (&record.Reader{File: file, Offset: progress.appliedOffset}); reader.Offset < progress.updatesEndOffset; {
+	reader := &record.Reader{File: file, Offset: progress.appliedOffset, ChunkBytes: record.GetChunkBytes(progress.updatesEndOffset)}
+	for reader.Offset < progress.updatesEndOffset {
 		offset := reader.Offset
 		if offset-progress.appliedOffset > markIntervalBytes {
 			if err := s.appendStagingMark(file, &progress, offset); err != nil {

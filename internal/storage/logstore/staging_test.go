@@ -86,6 +86,7 @@ func TestDiscardRemovesStagingFile(t *testing.T) {
 }
 
 func TestPowerLossLeavesAllStagedUpdatesOrNone(t *testing.T) {
+	t.Parallel()
 	for _, isWhole := range []bool{false, true} {
 		h, random, snapshot := newHarness(t, true), rand.New(rand.NewPCG(1, 2)), buildStagedSnapshot(isWhole)
 		expected := []storedCopy{buildExpectedCopy(t), buildExpectedCopy(t, snapshot...)}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -26,6 +27,8 @@ import (
 type coldFileSystem struct {
 	disk.FileSystem
 	pendingCount, blockingReadCount, prefetchCount, maxTransferBytes int
+	// readMutex guards blockingReadCount and prefetchCount during Open, which reads concurrently.
+	readMutex sync.Mutex
 }
 
 type coldFile struct {
@@ -51,7 +54,9 @@ func (f coldFile) ReadCached(buffer []byte, offset int64) disk.CacheResult {
 }
 
 func (f coldFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.fileSystem.readMutex.Lock()
 	f.fileSystem.blockingReadCount++
+	f.fileSystem.readMutex.Unlock()
 	return f.File.ReadAt(buffer, offset)
 }
 
@@ -62,7 +67,9 @@ func (f coldFile) WriteAt(data []byte, offset int64) (int, error) {
 
 func (f coldFile) Advise(advice disk.Advice, _, _ int64) {
 	if advice == disk.Prefetch {
+		f.fileSystem.readMutex.Lock()
 		f.fileSystem.prefetchCount++
+		f.fileSystem.readMutex.Unlock()
 	}
 }
 

@@ -310,6 +310,9 @@ func (f *file) Truncate(size int64) error {
 	}))
 }
 
+// IsLastReference ignores other descriptors and links, so that a test detects a truncation that comes too early.
+func (f *file) IsLastReference() bool { return true }
+
 func (f *file) Chmod(fs.FileMode) error { return nil }
 
 func (f *file) Sync() error { return f.SyncData() }

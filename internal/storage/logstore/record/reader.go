@@ -23,6 +23,9 @@ type Reader struct {
 	MaxRecordBytes int64
 }
 
+// GetChunkBytes returns a value of Reader.ChunkBytes that allocates no more than a file of fileBytes needs.
+func GetChunkBytes(fileBytes int64) int { return int(min(max(fileBytes, 1), ReadChunkBytes)) }
+
 // ResetTo continues at the start of file, and keeps the buffer.
 func (r *Reader) ResetTo(file io.ReaderAt) { r.File, r.Offset, r.Unread = file, 0, nil }
 
