@@ -60,4 +60,5 @@ The last is portable, and also limits the CPU that a flood takes. With event loo
   another client got `TRYAGAIN`. A run whose compilation takes over a quarter of the step limit now leaves the script's class unknown.
   That alone did not help (1, 14 and 9 refusals): one compilation costs twice the reserved credit, and overdrew the bucket. Short scripts now also have a bucket of their own.
   That did not suffice either (3, 11 and 12): the second run of a script without writes hit the cache, and restored its class. The first run now sets the class.
+  Three runs then had 2, 1 and 0 refusals in about 130 debits. Their cause is not known.
 - A command's arguments cost a step each, so a loop of `HMGET` with 1,000 fields of a 1 MiB hash ran for 22 ms. They now cost 8 more.
