@@ -30,6 +30,8 @@ with two down 3 of 5, 3 of 4 and 4 of 5. No step tolerates fewer failures than t
 - **`recover --absent`** meant that the operator's file has the current voters, which nobody can know now. Silent candidates that could be a majority must answer or be declared destroyed.
 - **Fencing** counted one voter and half of the other sites. Standbys that have every vote need no other site, so the command now checks every voter set that the candidates allow.
   The cost is that a disaster which takes as many candidate sites as there are voters needs `--assume-powered-off`. Hence the default is one standby fewer than the voters.
+- **The check before `--destroyed` removes nodes** at first trusted the file's voters if they answered. Replaced voters with empty disks, on the smaller side of a partition, thus removed
+  all five serving voters, which stopped when the partition ended. That check now considers the candidates too, unless the copies that answer would know of a move.
 - **Removed users.** Three replaced voters that are cut off together are a majority by their own configuration. `leasekv user` now reports `NOT in force` if it misses that many candidates after a move.
 - **Changed addresses** were read only from a file of the node's own version, and a cluster that is down cannot update the file. A configuration now records the operator's last version.
   That did not suffice for a node that was down during an automatic move, as every voter is whose relocation exceeds the delay. The move outranked its address change, so the peers kept

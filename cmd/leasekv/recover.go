@@ -177,7 +177,8 @@ func (r *recoveryRun) checkFencing(cluster *topology.Cluster) error {
 	for index := range voterSets {
 		voterSets[index] = cluster.GetVoters(topology.RangeID(index))
 	}
-	fencing := forcedrecovery.PlanFencing(cluster, slices.CompactFunc(voterSets, slices.Equal), false, func(id topology.NodeID) bool { return r.client.Errors[id] == nil })
+	mayLackVoterChange := cluster.HasStandbys() && !forcedrecovery.KnowsLatestVoters(cluster, r.client.ListCopies())
+	fencing := forcedrecovery.PlanFencing(cluster, slices.CompactFunc(voterSets, slices.Equal), mayLackVoterChange, func(id topology.NodeID) bool { return r.client.Errors[id] == nil })
 	if len(fencing.UnfencedConfirmers) == 0 || r.AssumesPoweredOff || r.getMode() == forcedrecovery.ReportOnly {
 		return nil
 	}

@@ -39,6 +39,13 @@ func PlanFencing(cluster *topology.Cluster, voterSets [][]topology.NodeID, mayLa
 	return fencing
 }
 
+// KnowsLatestVoters reports whether the nodes that have reported copies would know of a change of the voters in every range.
+func KnowsLatestVoters(cluster *topology.Cluster, copies map[topology.NodeID][]Copy) bool {
+	return !slices.ContainsFunc((&Coordinator{Cluster: cluster}).buildSurveys(copies), func(s survey) bool {
+		return len(s.findNewest().VoterSets) == 0 || !s.knowsLatestVoters()
+	})
+}
+
 // lacksConfirmers reports whether the nodes that answered the last survey are too few for the site lease of some range.
 func (c *Coordinator) lacksConfirmers() bool {
 	layout := c.Cluster.BuildSiteLayout()
