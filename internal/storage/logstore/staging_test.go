@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/memory"
 	"github.com/leasekv/leasekv/internal/storage/storagetest"
@@ -135,9 +134,11 @@ func getUsedBytes(t *testing.T, fileSystem *storagetest.FileSystem) (usedBytes i
 	names, err := fileSystem.ListDirectory(testDirectory)
 	require.NoError(t, err)
 	for _, name := range names {
-		content, err := disk.ReadFile(fileSystem, path.Join(testDirectory, name))
+		file, err := fileSystem.OpenFile(path.Join(testDirectory, name), 0)
 		require.NoError(t, err)
-		usedBytes += int64(len(content))
+		size, err := file.GetSize()
+		require.NoError(t, errors.Join(err, file.Close()))
+		usedBytes += size
 	}
 	return usedBytes
 }
@@ -172,7 +173,7 @@ func TestInterruptedCommitNeedsOnlyItsReservedSpace(t *testing.T) {
 	for _, crashed := range crashes {
 		crashed.AvailableBytes = diskBytes - getUsedBytes(t, crashed)
 		crashed.BeforeChange = func(string, string) error {
-			require.LessOrEqual(t, getUsedBytes(t, crashed.Clone()), diskBytes)
+			require.LessOrEqual(t, getUsedBytes(t, crashed), diskBytes)
 			return nil
 		}
 		store, err := openTestStore(crashed, true)

@@ -1,6 +1,7 @@
 package storagetest
 
 import (
+	"bytes"
 	"io"
 	"io/fs"
 	"maps"
@@ -118,8 +119,9 @@ func (f *FileSystem) copyState(isKept func() bool) *FileSystem {
 		if isKept() {
 			content = resizeContent(content, len(source.current))
 		}
+		isSynced := bytes.Equal(source.current, source.synced)
 		for offset, size := 0, min(len(content), len(source.current)); offset < size; offset += sectorBytes {
-			if isKept() && !source.failedSectors[offset] {
+			if isKept() && !isSynced && !source.failedSectors[offset] {
 				copy(content[offset:], source.current[offset:min(offset+sectorBytes, size)])
 			}
 		}
