@@ -149,6 +149,37 @@ func TestAwaitDispatchRunsTheHandlersBehindABlockedLoop(t *testing.T) {
 	require.EqualValues(t, 2, inputCount.Load())
 }
 
+// Each loop is a runnable goroutine, so the engine's wait for a processor is proportional to their number.
+func TestLoopsDoNotAccumulateWhileEveryPollFindsEvents(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	p := startPoller(t)
+	var clients []net.Conn
+	var isStopped atomic.Bool
+	defer isStopped.Store(true)
+	for range 2 * len(eventBuffer{}) {
+		s, client := connectSocket(t, p)
+		clients = append(clients, client)
+		buffer := []byte{0}
+		go s.HandleInput(func(int, bool) bool {
+			if size, _, _ := s.ReceiveBytes(buffer); size > 0 {
+				_, _ = client.Write(buffer)
+			}
+			return isStopped.Load()
+		})
+	}
+	for _, client := range clients {
+		_, err := client.Write([]byte{1})
+		require.NoError(t, err)
+	}
+	const dispatchCount = 40
+	for range dispatchCount {
+		p.AwaitDispatch()
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	require.Less(t, p.busyCount, dispatchCount/4)
+}
+
 func TestDeadlineAndCloseEndHandleInputAfterItsHandler(t *testing.T) {
 	p := startPoller(t)
 	for _, stop := range []func(*Socket) error{(*Socket).Close, func(s *Socket) error { return s.SetReadDeadline(time.Now().Add(time.Millisecond)) }} {
@@ -190,6 +221,30 @@ func TestScheduledHandlersRunWithoutInputAndNotEarly(t *testing.T) {
 		})
 	}
 	handlers.Wait()
+}
+
+// The timer expires timerLatency before the due time, and its event is reported to only one poll.
+func TestScheduledHandlerRunsAfterAnotherPollHasConsumedTheTimerEvent(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // The waiting loop then cannot poll first.
+	p := startPoller(t)
+	for range 20 {
+		s, _ := connectSocket(t, p)
+		require.NoError(t, s.SetReadDeadline(time.Now().Add(testTimeout)))
+		dueTimes, isScheduled := make(chan time.Duration, 1), false
+		go func() {
+			for dueAt := <-dueTimes; getTime() < dueAt-timerLatency/4; {
+				p.AwaitDispatch()
+			}
+		}()
+		s.HandleInput(func(int, bool) bool {
+			if isScheduled = !isScheduled; isScheduled {
+				dueTimes <- getTime() + time.Millisecond
+				s.ScheduleHandler(time.Millisecond)
+			}
+			return !isScheduled
+		})
+		require.False(t, isScheduled, "the scheduled handler did not run")
+	}
 }
 
 func TestBlockingCallsWaitForThePeerUntilTheirDeadline(t *testing.T) {

@@ -130,13 +130,14 @@ func (p *Poller) runLoops() {
 	}
 }
 
-// runLoop returns when there is no work and another loop waits for events.
+// runLoop returns when the queue is empty, and another loop waits for events or there are too many. Under saturation none
+// waits, while AwaitDispatch and each handler that has left add one. The limit allows for one loop whose handler is blocked.
 func (p *Poller) runLoop(buffer *eventBuffer) {
 	for mayFindEvents := true; ; {
 		switch {
 		case p.ready.length > 0:
 			mayFindEvents = p.runHandler(p.ready.popSocket())
-		case p.isClosed || p.hasWaiter && !mayFindEvents:
+		case p.isClosed || p.hasWaiter && !mayFindEvents || p.busyCount > p.policy.processorCount+1:
 			p.busyCount--
 			return
 		case p.hasWaiter || p.hasMoreEvents:
@@ -192,6 +193,10 @@ func (p *Poller) queueEvents(events []unix.EpollEvent) {
 	}
 	p.hasMoreEvents = len(events) == len(eventBuffer{})
 	for _, event := range events {
+		// The timer expires before the due time. Only the waiting loop is certain to poll until then, so it needs the event.
+		if int(event.Fd) == p.epoll.timerDescriptor && p.hasWaiter && len(p.scheduled) > 0 {
+			p.armTimer(now)
+		}
 		if int(event.Fd) >= len(p.sockets) || p.sockets[event.Fd] == nil {
 			continue
 		}
@@ -219,10 +224,12 @@ func (p *Poller) queueHandler(s *Socket, now time.Duration) {
 func (p *Poller) scheduleHandler(added scheduledHandler, now time.Duration) {
 	if len(p.scheduled) == 0 || added.dueAt+2*timerResolution < p.timerDueAt {
 		p.timerDueAt = added.dueAt + timerResolution
-		p.epoll.setTimer(p.timerDueAt - timerLatency - now)
+		p.armTimer(now)
 	}
 	p.scheduled = append(p.scheduled, added)
 }
+
+func (p *Poller) armTimer(now time.Duration) { p.epoll.setTimer(p.timerDueAt - timerLatency - now) }
 
 func (p *Poller) queueDueHandlers(now time.Duration) {
 	previous := p.scheduled
