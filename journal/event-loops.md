@@ -81,3 +81,12 @@ and the p99 fell by only about 0.1 ms.
 Samples at the edge showed why. With a stated bound of 1 ms, the interval reached 1.16 to 1.61 ms into the past, 1.45 at the median, and 1.08 to 1.30 ms into the future. The quorum estimate adds the path's jitter,
 up to 1 ms in the emulator, and 200 ppm of its best exchange's age. The loop's timer was 55 µs late at the median, so it now polls for the last 100 µs. The reads of one step then leave about 20 µs apart, oldest first.
 More frequent clock exchanges would narrow the interval; that was not tried. The other remedy is [the grid](coarse-grid.md).
+
+## Two faults of the first implementation
+
+**Loops accumulated under saturation.** A loop ended only while another waited for events, and none waits while every poll finds some. Each handler that had left its loop, and each `AwaitDispatch`, therefore added one.
+One CPU with 3,000 pipelining connections and 200 writes a second had 500 to 1,000 runnable loops, and a new connection got no reply in 15 s. A loop that finds the queue empty now ends if there are more
+than `GOMAXPROCS` + 1. The same load then had 7 to 10 goroutines in loops or handlers.
+
+**Any poll could consume the timer's event,** which comes 100 µs before the due time, but only the waiting loop polls until then. The scheduled handler then ran at the next event or `AwaitDispatch`.
+Such a poll now sets the timer again.
