@@ -3,6 +3,7 @@ package resp
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -143,6 +144,7 @@ func TestPipelineEqualsSequentialExecution(t *testing.T) {
 			group.Go(func() {
 				for t.Context().Err() == nil {
 					site.update(func() { site.completeRandomRequest(random) })
+					runtime.Gosched() // With one processor, each request would otherwise wait for a preemption.
 				}
 			})
 			site.dialServer(t, 0).runScript(script.String())
