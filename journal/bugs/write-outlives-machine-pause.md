@@ -57,3 +57,14 @@ A system that accepts the write in the first execution accepts it in the second.
 During a rolling upgrade, the proposals of older nodes wait too.
 
 A sole voter that reaches no peer does not wait. It receives the same bytes at the same readings of its clock whether or not it was paused before two clients' writes arrived, so it cannot tell the two executions apart.
+
+**A fourth round** drew the times of the pause and of the deliveries at random, and lost a write in 17 of 900 runs with an earlier pause or restarted peers (`paused_write_timing_test.go` has such cases).
+
+| Cause | Fix |
+|---|---|
+| A restart of the check covered the time up to the present, although a pause could have followed its samples | It covers only the time up to the request for a peer's wall time |
+| After a start or a resume, the check restarted without any comparison | It compares with the wall time of that start or resume |
+| A relay checked for a pause only since a write's arrival | It checks since the sample to which the deadline refers |
+| A sole voter trusted its clock although a holder had just sent a write | Such a write makes it wait for the sender's echo |
+
+A leader that is paused together with its neighbor still reorders writes. An echo from another site would reveal that pause, at the cost of a wide-area round trip for the writes of the leader's own site. It is not built.

@@ -33,6 +33,7 @@ func (e *Engine) readClock() {
 	e.recordResume(&reading)
 	e.clock.reading, e.clock.now = reading, reading.Elapsed
 	e.updateIntervals()
+	e.beginPauseCheckIfNeeded()
 }
 
 func (e *Engine) updateIntervals() {

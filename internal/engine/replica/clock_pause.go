@@ -49,6 +49,7 @@ func (e *Engine) detectPause(p *peer, reply message.LeaseReply) {
 	}
 	e.updateQuorumEstimate()
 	e.expireQueuedProposals()
+	e.beginPauseCheckAfterDetection(p)
 	e.clock.pause.handledAt.Store(int64(e.clock.now))
 	e.counters.ClockPauseCount++
 	e.logger.Warn("a voter's elapsed time has advanced further than this node's: the machine was paused with its clocks, "+
@@ -67,9 +68,9 @@ func (op *operation) mayPrecedeResume() bool {
 
 // expireQueuedProposals follows a resume, for the same reason.
 func (e *Engine) expireQueuedProposals() {
-	expireProposal := func(p *proposal) {
+	expireProposal := func(p *proposal, mayBeReordered bool) {
 		p.acceptDeadline = min(p.acceptDeadline, e.clock.now)
-		if e.isUnchecked(p) { // An overdue write may have been accepted after it.
+		if mayBeReordered && e.isUnchecked(p) { // An overdue write may have been accepted after it.
 			p.isRefused, p.hasFailedPauseCheck = true, true
 		}
 	}
@@ -77,12 +78,14 @@ func (e *Engine) expireQueuedProposals() {
 		if r.voter == nil {
 			continue
 		}
+		// A single proposal has no other to be reordered with, unless a sole voter has appended one without a check.
+		mayBeReordered := len(r.voter.proposals) > 1 || len(r.voter.appliedVoters) == 1
 		for _, p := range r.voter.proposals {
-			expireProposal(p)
+			expireProposal(p, mayBeReordered)
 		}
 		if r.voter.leader != nil {
 			for write := range r.voter.leader.waiting.all.IterateWrites() {
-				expireProposal(write.proposal)
+				expireProposal(write.proposal, true)
 			}
 		}
 	}

@@ -20,14 +20,16 @@ var replyLeaderPaused = command.EncodeTryAgain("the machine of the range's leade
 type pauseCheckState struct {
 	// checkedUntil is the time up to which there was no undetected pause.
 	checkedUntil clock.Instant
-	// maxWallOffset is an upper bound of the wall time minus the elapsed time at checkedUntil.
-	maxWallOffset int64
+	// minWallOffset and maxWallOffset bound the wall time minus the elapsed time at checkedUntil.
+	minWallOffset, maxWallOffset int64
 	// suspectedAt is when a wall clock last suggested a pause. For writes, it counts as a resume.
 	suspectedAt clock.Instant
 	// neededAt is the latest time that needs a check, and requestedAt the latest echo that was requested for one.
 	neededAt, requestedAt clock.Instant
-	hasResponsivePeer     bool
-	waitingVoters         []*voter
+	// expectsPeerUntil keeps hasResponsivePeer set while the sender of a write has time to answer.
+	expectsPeerUntil  clock.Instant
+	hasResponsivePeer bool
+	waitingVoters     []*voter
 }
 
 // holderClock compares a holder's elapsed clock with this node's. A contradiction only discards the earlier samples, because a
@@ -69,13 +71,38 @@ func (e *Engine) recordPauseCheck(continuousSince, echoAt clock.Instant) {
 }
 
 func (e *Engine) advancePauseCheck(until clock.Instant) {
-	check := &e.clock.pause.check
-	check.checkedUntil, check.maxWallOffset = until, e.estimateWallTime().Latest-int64(e.clock.now)
+	check, wallTime := &e.clock.pause.check, e.estimateWallTime()
+	check.checkedUntil, check.minWallOffset, check.maxWallOffset = until, wallTime.Earliest-int64(e.clock.now), wallTime.Latest-int64(e.clock.now)
 	for _, v := range check.waitingVoters {
 		v.awaitsPauseCheck = false
 		v.markDirty()
 	}
 	check.waitingVoters = slices.Delete(check.waitingVoters, 0, len(check.waitingVoters))
+}
+
+// beginPauseCheckIfNeeded records the wall time of a start or a resume, before any deadline can refer to a later time.
+func (e *Engine) beginPauseCheckIfNeeded() {
+	if beganAt := max(e.clock.reading.ResumedAt, 1); e.clock.pause.check.checkedUntil < beganAt {
+		e.advancePauseCheck(beganAt)
+	}
+}
+
+// beginPauseCheckAfterDetection prefers the wall time of the peer that has revealed a pause, since this node's has stopped too.
+func (e *Engine) beginPauseCheckAfterDetection(p *peer) {
+	e.beginPauseCheckIfNeeded()
+	check := &e.clock.pause.check
+	check.maxWallOffset = max(check.maxWallOffset, p.reference.maxWallOffset+int64(p.reference.sentAt.Sub(e.clock.now)+p.roundTrip.GetEstimate()))
+}
+
+// requireSenderEcho keeps a sole voter from trusting its clock when another node's write arrives.
+func (r *replica) requireSenderEcho(sender *peer) {
+	if e := r.engine; sender != e.self && r.isVoting() && len(r.voter.appliedVoters) == 1 {
+		check := &e.clock.pause.check
+		check.hasResponsivePeer, check.expectsPeerUntil = true, e.clock.now.Add(e.timing.GetMaxGrantDuration())
+		if !e.isHolderResponsive(sender) {
+			e.watchPeer(sender.id)
+		}
+	}
 }
 
 // isPauseExcludedBySender reports whether the time in a proposal shows that no undetected pause preceded it. It normally does.
@@ -141,8 +168,8 @@ func (e *Engine) isHolderResponsive(p *peer) bool {
 // Only wall clocks can then reveal a pause. A wrong one costs the writes in progress.
 func (e *Engine) restartPauseCheckIfNeeded() {
 	check := &e.clock.pause.check
-	check.hasResponsivePeer = false
-	peerWallOffset, hasNewSamples := int64(0), false
+	check.hasResponsivePeer = e.clock.now < check.expectsPeerUntil
+	peerWallOffset, echoAt, hasHolderSamples := int64(0), clock.Instant(0), false
 	for _, p := range e.peerList {
 		isResponsive, isHolderResponsive := p != e.self && p.isResponsive(), e.isHolderResponsive(p)
 		check.hasResponsivePeer = check.hasResponsivePeer || isResponsive || isHolderResponsive
@@ -150,21 +177,22 @@ func (e *Engine) restartPauseCheckIfNeeded() {
 			return
 		}
 		if isResponsive && p.hasCurrentReference() && p.holderStream.pauseDetector.HasReference(&e.clock.reading) {
-			peerWallOffset, hasNewSamples = max(peerWallOffset, p.reference.minLocalWallOffset), true
+			peerWallOffset, echoAt = max(peerWallOffset, p.reference.minLocalWallOffset), max(echoAt, p.reference.wallTimeRequestedAt)
 		}
-		hasNewSamples = hasNewSamples || isHolderResponsive && p.voterStream.clock.detector.HasReference(&e.clock.reading)
+		hasHolderSamples = hasHolderSamples || isHolderResponsive && p.voterStream.clock.detector.HasReference(&e.clock.reading)
 	}
-	switch uncheckedTime := e.clock.now.Sub(check.checkedUntil); {
-	case !hasNewSamples:
-	case check.checkedUntil <= e.clock.reading.ResumedAt: // No earlier write has a valid deadline.
-		e.advancePauseCheck(e.clock.now)
-	case peerWallOffset == 0: // A holder reports its wall time only in a reply.
-		check.neededAt = e.clock.now
-	default:
-		if peerWallOffset > check.maxWallOffset+int64(clock.AddDriftMargin(uncheckedTime)-uncheckedTime) {
-			check.suspectedAt = e.clock.now
-			e.expireQueuedProposals()
+	uncheckedTime := e.clock.now.Sub(check.checkedUntil)
+	if peerWallOffset == 0 {
+		if hasHolderSamples { // A holder reports its wall time only in a reply.
+			check.neededAt = e.clock.now
 		}
+		return
+	}
+	if peerWallOffset > check.maxWallOffset+int64(clock.AddDriftMargin(uncheckedTime)-uncheckedTime) {
+		check.suspectedAt = e.clock.now
+		e.expireQueuedProposals()
 		e.advancePauseCheck(e.clock.now)
+	} else if echoAt > check.checkedUntil { // A pause may have followed the request.
+		e.advancePauseCheck(echoAt)
 	}
 }

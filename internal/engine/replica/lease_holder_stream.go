@@ -174,6 +174,7 @@ func (e *Engine) receiveVoterReport(p *peer, report message.VoterReport) {
 	report.Clock.ReceivedAt = e.options.Clock.Read().Elapsed
 	p.reference.maxWallOffset = report.Clock.LatestAtRequest + int64(report.Clock.HoldTime) - int64(p.reference.sentAt)
 	p.reference.minLocalWallOffset = report.Clock.EarliestAtReply - int64(report.Clock.ReceivedAt)
+	p.reference.wallTimeRequestedAt = report.Clock.SentAt
 	rank, reportedHealth := p.holderStream.ranks.decodeRank(report.RankIncrease), health(report.Health)
 	e.offerConfiguration(p, rank)
 	p.isCongested, p.feedPath.utilization = report.IsCongested, float64(report.UtilizationPercent)/100

@@ -132,9 +132,10 @@ func (e *Engine) receiveRequestRecords(from *peer, d *message.Decoder) {
 			received := d.ReadProposal()
 			// A copy whose deadline is unknown counts as lost, and so is resent. The leader would refuse it as overdue, and let the origin's next write overtake it.
 			if request := e.decodeRequest(d, received.Payload, received.Priority); d.IsValid() && !e.isReferenceObsolete(received.Deadline) {
+				e.getReplica(d.Range).requireSenderEcho(from)
 				e.getReplica(d.Range).receiveProposal(&proposal{
 					Proposal: received, request: request, startedAt: e.clock.now.Add(-received.Age), receivedAt: e.clock.now, acceptDeadline: e.decodeDeadline(received.Deadline),
-					timeoutStart: e.getTimeoutStart(request), needsPauseCheck: !e.isPauseExcludedBySender(from, received.SentAt),
+					timeoutStart: e.getRemoteTimeoutStart(received.Deadline), needsPauseCheck: !e.isPauseExcludedBySender(from, received.SentAt),
 				})
 			}
 		case message.RefusalKind:
@@ -221,6 +222,8 @@ func (r *replica) receiveForward(from *peer, forward message.Forward, request *c
 				e.origin.receivedForwards = map[rangelog.RequestID]*operation{}
 			}
 			e.origin.receivedForwards[forward.RequestID] = op
+			op.timeoutStart = e.getRemoteTimeoutStart(forward.Deadline)
+			r.requireSenderEcho(from)
 		}
 		e.admitOperation(op)
 	} else {

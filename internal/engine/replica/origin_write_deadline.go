@@ -28,6 +28,8 @@ type clockReference struct {
 	maxWallOffset int64
 	// minLocalWallOffset is a lower bound of the peer's wall time minus this node's elapsed time, or zero.
 	minLocalWallOffset int64
+	// wallTimeRequestedAt is when this node sent the request whose reply gave minLocalWallOffset.
+	wallTimeRequestedAt clock.Instant
 }
 
 func (e *Engine) recordClockReference(p *peer, reply message.LeaseReply) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
@@ -26,9 +27,14 @@ func (e *Engine) getTimeoutStart(request *command.Request) timeoutStart {
 		if request.Priority == command.LowPriority {
 			timeout = protocol.AnswerTimeout * protocol.BulkTimeoutFactor
 		}
-		start.at = min(start.at, request.Deadline.Add(-timeout))
+		start = timeoutStart{min(start.at, request.Deadline.Add(-timeout)), min(start.minWallOffset, e.clock.pause.check.minWallOffset)}
 	}
 	return start
+}
+
+// getRemoteTimeoutStart is called when another node's write arrives. A pause can have followed the sample to which its deadline refers.
+func (e *Engine) getRemoteTimeoutStart(deadline message.Deadline) timeoutStart {
+	return timeoutStart{at: deadline.ReferenceAt.Add(e.clock.pause.suspendedTime), minWallOffset: e.clock.pause.check.minWallOffset}
 }
 
 // pauseCheck says whether elapsed clocks rule out an undetected pause of this machine.
