@@ -38,6 +38,7 @@ type File struct {
 	Visibility              Visibility         `toml:"visibility"`
 	Sites                   []SiteEntry        `toml:"sites"`
 	Nodes                   []NodeEntry        `toml:"nodes"`
+	Keyspaces               []KeyspaceEntry    `toml:"keyspaces,omitempty"`
 	Membership              *MembershipSection `toml:"membership,omitempty" comment:"Written by the node and site commands. Do not edit."`
 }
 

@@ -55,6 +55,7 @@ func (f *File) setMembers(cluster *topology.Cluster) {
 		previousEntries[entry.ID] = entry
 	}
 	f.RangeCount, f.CopiesPerSite, f.Sites, f.Nodes = cluster.RangeCount, cluster.CopiesPerSite, nil, nil
+	f.Keyspaces = listKeyspaceEntries(cluster)
 	for _, site := range cluster.Sites {
 		f.Sites = append(f.Sites, SiteEntry(site))
 	}
@@ -75,8 +76,8 @@ func (f *File) buildCluster() (*topology.Cluster, error) {
 		return nil, err
 	}
 	cluster = cluster.WithClusterVersion(0) // The file may be that of an earlier release.
-	if !f.SeparatesCopyHosts {
-		return cluster, nil
+	if cluster, err = f.addKeyspaces(cluster); err != nil || !f.SeparatesCopyHosts {
+		return cluster, err
 	}
 	return cluster.SeparateCopyHosts()
 }
@@ -129,6 +130,7 @@ func (f *File) decodeCluster() (*topology.Cluster, error) {
 		compareSetting("copies_per_site", f.CopiesPerSite, expected.CopiesPerSite),
 		compareTables("sites", f.Sites, expected.Sites),
 		compareTables("nodes", f.Nodes, expected.Nodes),
+		compareKeyspaces(f.Keyspaces, expected.Keyspaces),
 	); err != nil {
 		return nil, fmt.Errorf("%w\nonly the node and site commands can change the membership", err)
 	}
@@ -157,6 +159,9 @@ func compareTables[Table comparable](key string, actual, expected []Table) error
 func (c *Config) SelectCluster(stored *topology.Cluster) (selected *topology.Cluster, isEdited bool, err error) {
 	if stored.RangeCount != c.Cluster.RangeCount {
 		return nil, false, fmt.Errorf("range_count is %d, but the cluster was created with %d", c.Cluster.RangeCount, stored.RangeCount)
+	}
+	if !stored.HasSameKeyspaces(c.Cluster) {
+		return nil, false, fmt.Errorf("keyspaces is %+v, but the cluster was created with %+v; names and prefixes cannot change", c.file.Keyspaces, listKeyspaceEntries(stored))
 	}
 	if c.Cluster.IsNewerThan(stored) && c.file.Membership != nil {
 		// With the edited addresses, one rank would have two tables.

@@ -56,6 +56,11 @@ func (c *Cluster) AddSite(site Site, nodes []Node) (*Cluster, error) {
 
 // RemoveSite removes a site and its nodes. A standby that has its voter role keeps that.
 func (c *Cluster) RemoveSite(name string) (*Cluster, error) {
+	for _, keyspace := range c.Keyspaces {
+		if slices.Contains(keyspace.VoterSites, name) {
+			return nil, fmt.Errorf("site %q votes in keyspace %q; change the voters of that keyspace first", name, keyspace.Name)
+		}
+	}
 	demoted := c
 	if c.FindReplacement(name) == nil {
 		var err error
@@ -65,6 +70,9 @@ func (c *Cluster) RemoveSite(name string) (*Cluster, error) {
 	}
 	d := demoted.newDraft()
 	d.base = c
+	for index := range d.keyspaces {
+		d.keyspaces[index].Sites = removeElement(d.keyspaces[index].Sites, name)
+	}
 	d.sites = slices.DeleteFunc(d.sites, func(site Site) bool { return site.Name == name })
 	d.nodes = slices.DeleteFunc(d.nodes, func(node Node) bool { return node.Site == name })
 	return d.buildCluster()

@@ -45,7 +45,7 @@ type VoterInterval struct {
 // as is everything that its methods return, and therefore safe for concurrent use.
 type Cluster struct {
 	Version       uint64 `json:"version"`
-	RangeCount    int    `json:"range_count"`
+	RangeCount    int    `json:"range_count"` // Of each keyspace.
 	CopiesPerSite int    `json:"copies_per_site"`
 	Sites         []Site `json:"sites"`
 	Nodes         []Node `json:"nodes"`
@@ -54,6 +54,8 @@ type Cluster struct {
 	// VoterIntervals is in ascending order from range 0. It is stored, not derived from Sites, so that a
 	// membership change can move the minimum number of ranges.
 	VoterIntervals []VoterInterval `json:"voter_intervals"`
+	// Keyspaces has the regional keyspaces. The index, name and prefix of each never change.
+	Keyspaces []Keyspace `json:"keyspaces,omitempty"`
 	// LastNodeID is the highest ID that any version has used. It is zero in the first version.
 	LastNodeID NodeID `json:"last_node_id,omitempty"`
 	// DestroyedNodeIDs has the nodes that the operator has declared never to run again. A node that was only removed may not
@@ -69,6 +71,7 @@ type Cluster struct {
 	// ClusterVersion is a copy of that in the cluster-wide settings. It never decreases at a node.
 	ClusterVersion ClusterVersion `json:"cluster_version,omitempty"`
 
+	whole         *Cluster // Nil except in a result of SelectKeyspace.
 	digest        uint64
 	sitesByName   map[string]*Site
 	nodesByID     map[NodeID]*Node
@@ -90,13 +93,13 @@ func (c *Cluster) FindSite(name string) *Site { return c.sitesByName[name] }
 func (c *Cluster) GetSiteNodes(site string) []NodeID { return c.nodesBySite[site] }
 
 // GetHolders returns the nodes that hold a range at a site, the primary first, or nil for a site that is
-// unknown or about to be removed. It does not allocate.
+// unknown, outside the range's keyspace or about to be removed. It does not allocate.
 func (c *Cluster) GetHolders(site string, rangeID RangeID) []NodeID {
 	intervals := c.HolderIntervals[site]
-	if len(intervals) == 0 {
+	if len(intervals) == 0 || int(rangeID) >= c.RangeCount && !c.GetKeyspace(c.GetRangeKeyspace(rangeID)).HasSite(site) {
 		return nil
 	}
-	index, isFirst := slices.BinarySearchFunc(intervals, rangeID, func(interval HolderInterval, target RangeID) int {
+	index, isFirst := slices.BinarySearchFunc(intervals, c.GetGlobalRange(rangeID), func(interval HolderInterval, target RangeID) int {
 		return cmp.Compare(interval.FirstRange, target)
 	})
 	if !isFirst {
@@ -117,6 +120,9 @@ func (c *Cluster) buildIndexes() error {
 	if err := c.validatePlacement(); err != nil {
 		return err
 	}
+	if err := c.validateKeyspaces(); err != nil {
+		return err
+	}
 	c.indexVoters()
 	c.digest = c.computeDigest()
 	return nil
@@ -124,15 +130,19 @@ func (c *Cluster) buildIndexes() error {
 
 // indexVoters fills votersByRange from a validated placement table.
 func (c *Cluster) indexVoters() {
-	c.votersByRange = make([][]NodeID, c.RangeCount)
+	c.votersByRange = make([][]NodeID, c.CountAllRanges())
 	var voters, previous []NodeID
 	intervalIndex := 0
 	for rangeIndex := range c.votersByRange {
 		if next := intervalIndex + 1; next < len(c.VoterIntervals) && int(c.VoterIntervals[next].FirstRange) == rangeIndex {
 			intervalIndex = next
 		}
+		sites := c.VoterIntervals[intervalIndex].Sites
+		if keyspace := c.GetKeyspace(c.GetRangeKeyspace(RangeID(rangeIndex))); keyspace != nil {
+			sites = keyspace.VoterSites
+		}
 		voters = voters[:0]
-		for _, site := range c.VoterIntervals[intervalIndex].Sites {
+		for _, site := range sites {
 			voters = append(voters, c.GetHolders(site, RangeID(rangeIndex))[0])
 		}
 		slices.Sort(voters)

@@ -41,10 +41,18 @@ func (c *Cluster) RemoveDestroyedNodes(destroyed, unreachable []NodeID) (*Cluste
 	if lacksSuccessor {
 		d.assignVoters("")
 	}
+	for index := range d.keyspaces {
+		if err := d.removeDestroyedSites(&d.keyspaces[index], unreachable); err != nil {
+			return nil, err
+		}
+	}
 	next, err := d.buildCluster()
 	if err == nil {
 		next.Version, next.DestroyedNodeIDs = c.Version+ForcedVersionGap, appendMissing(slices.Clone(c.DestroyedNodeIDs), destroyed)
 		next.FormerLayout = c.GetLayoutWithDestroyedNodes()
+		for index := range next.Keyspaces {
+			next.Keyspaces[index].FormerLayout = c.SelectKeyspace(KeyspaceID(index + 1)).GetLayoutWithDestroyedNodes()
+		}
 	}
 	return next, err
 }
@@ -67,12 +75,7 @@ func (d *draft) replaceHolders(site string, isDestroyed func(NodeID) bool) {
 // selectNewVoterSite returns the non-voter site with the fewest nodes of unreachable, or nil if there is none. In a tie it
 // prefers a candidate site, and then the fewest voter sites in the region.
 func (d *draft) selectNewVoterSite(unreachable []NodeID) *Site {
-	unreachableCounts, regionCounts := map[string]int{}, map[string]int{}
-	for _, node := range d.nodes {
-		if slices.Contains(unreachable, node.ID) {
-			unreachableCounts[node.Site]++
-		}
-	}
+	unreachableCounts, regionCounts := d.countNodesBySite(unreachable), map[string]int{}
 	var candidates []*Site
 	for index, site := range d.sites {
 		if site.IsVoter {
@@ -91,4 +94,14 @@ func (d *draft) selectNewVoterSite(unreachable []NodeID) *Site {
 	return slices.MinFunc(candidates, func(left, right *Site) int {
 		return cmp.Or(unreachableCounts[left.Name]-unreachableCounts[right.Name], ranks[left.Name]-ranks[right.Name], regionCounts[left.Region]-regionCounts[right.Region])
 	})
+}
+
+func (d *draft) countNodesBySite(ids []NodeID) map[string]int {
+	counts := map[string]int{}
+	for _, node := range d.nodes {
+		if slices.Contains(ids, node.ID) {
+			counts[node.Site]++
+		}
+	}
+	return counts
 }

@@ -9,6 +9,7 @@ type draft struct {
 	lastNodeID    NodeID
 	sites         []Site
 	nodes         []Node
+	keyspaces     []Keyspace // Their lists of sites are replaced and never modified.
 	// A row may be shared with base and with other rows, so it is replaced and never modified.
 	holders    map[string][][]NodeID
 	voterSites [][]string
@@ -17,7 +18,7 @@ type draft struct {
 func (c *Cluster) newDraft() *draft {
 	d := &draft{
 		base: c, copiesPerSite: c.CopiesPerSite, lastNodeID: c.GetNextNodeID() - 1, sites: slices.Clone(c.Sites), nodes: slices.Clone(c.Nodes),
-		holders: make(map[string][][]NodeID, len(c.Sites)), voterSites: make([][]string, c.RangeCount),
+		holders: make(map[string][][]NodeID, len(c.Sites)), voterSites: make([][]string, c.RangeCount), keyspaces: clearFormerLayouts(c.Keyspaces),
 	}
 	for _, site := range c.Sites {
 		d.holders[site.Name] = make([][]NodeID, c.RangeCount)
@@ -41,7 +42,7 @@ func (d *draft) buildCluster() (*Cluster, error) {
 	next := &Cluster{
 		Version: d.base.Version + 1, Timestamp: d.base.Timestamp, RangeCount: d.base.RangeCount, CopiesPerSite: d.copiesPerSite, LastNodeID: d.lastNodeID,
 		Sites: slices.Clone(d.sites), Nodes: slices.Clone(d.nodes), HolderIntervals: make(map[string][]HolderInterval, len(d.sites)),
-		ClusterVersion: d.base.ClusterVersion, DestroyedNodeIDs: d.base.DestroyedNodeIDs,
+		ClusterVersion: d.base.ClusterVersion, DestroyedNodeIDs: d.base.DestroyedNodeIDs, Keyspaces: slices.Clone(d.keyspaces),
 	}
 	EndObsoleteReplacements(next.Sites)
 	for _, site := range d.sites {

@@ -11,7 +11,7 @@ const formatVersion = 1
 
 // Encode returns the stored form of the cluster. Equal clusters have equal encodings.
 func (c *Cluster) Encode() []byte {
-	document, err := json.Marshal(c)
+	document, err := json.Marshal(c.SelectKeyspace(GlobalKeyspace))
 	if err != nil {
 		panic(fmt.Sprintf("encode cluster version %d: %v", c.Version, err)) // Every field is encodable.
 	}

@@ -14,7 +14,7 @@ type SiteLayout struct {
 
 // BuildSiteLayout returns the sites in the order of c.Sites.
 func (c *Cluster) BuildSiteLayout() *SiteLayout {
-	layout := &SiteLayout{VoterCount: len(c.GetVoters(0))}
+	layout := &SiteLayout{VoterCount: len(c.VoterIntervals[0].Sites)}
 	for _, site := range c.Sites {
 		layout.Sites = append(layout.Sites, c.GetSiteNodes(site.Name))
 	}

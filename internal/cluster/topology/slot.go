@@ -9,7 +9,7 @@ const SlotCount = 16384
 // Slot is a Redis Cluster hash slot, in [0, SlotCount).
 type Slot uint16
 
-// RangeID identifies an equal interval of slots, in [0, Cluster.RangeCount).
+// RangeID identifies an equal interval of slots, of one keyspace, in [0, Cluster.CountAllRanges()).
 type RangeID uint16
 
 // NodeID identifies a node. IDs start at 1 and are never reused; zero means no node.
@@ -47,9 +47,15 @@ func (c *Cluster) LocateKey(key []byte) RangeID {
 
 // LocateHashedKeys is LocateKey for the keys of one request, without hashing them again. They share a range, and slot is
 // that of the first. A transaction may have no keys.
-func (c *Cluster) LocateHashedKeys(slot Slot, _ [][]byte) RangeID { return slot.GetRange(c.RangeCount) }
+func (c *Cluster) LocateHashedKeys(slot Slot, keys [][]byte) RangeID {
+	rangeID := slot.GetRange(c.RangeCount)
+	if len(c.Keyspaces) > 0 && len(keys) > 0 {
+		rangeID += RangeID(int(c.LocateKeyspace(keys[0])) * c.RangeCount)
+	}
+	return rangeID
+}
 
-// GetRange returns the range that contains the slot. rangeCount is a power of two, at most SlotCount.
+// GetRange returns the range of GlobalKeyspace that contains the slot. rangeCount is a power of two, at most SlotCount.
 // Code that has a key and a Cluster calls LocateKey instead.
 func (s Slot) GetRange(rangeCount int) RangeID {
 	return RangeID(int(s) * rangeCount / SlotCount)

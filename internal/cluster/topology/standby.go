@@ -40,9 +40,9 @@ func (c *Cluster) ListCandidateSites() []Site {
 	})
 }
 
-// ListCandidateVoters returns the node of each candidate site that would vote on the range.
+// ListCandidateVoters returns the node of each candidate site that would vote on the range. A regional keyspace has no standbys.
 func (c *Cluster) ListCandidateVoters(rangeID RangeID) (candidates []NodeID) {
-	for _, site := range c.ListCandidateSites() {
+	for _, site := range c.SelectKeyspace(c.GetRangeKeyspace(rangeID)).ListCandidateSites() {
 		if holders := c.GetHolders(site.Name, rangeID); len(holders) > 0 {
 			candidates = append(candidates, holders[0])
 		}
@@ -52,7 +52,8 @@ func (c *Cluster) ListCandidateVoters(rangeID RangeID) (candidates []NodeID) {
 
 // ListFormerAndCurrentVoters returns the voters of the range, and the nodes that may not know that an automatic move took their vote.
 func (c *Cluster) ListFormerAndCurrentVoters(rangeID RangeID) []NodeID {
-	if c.OperatorRank != 0 || slices.ContainsFunc(c.Sites, func(site Site) bool { return site.ReplacedSite != "" }) {
+	hasMoved := c.OperatorRank != 0 || slices.ContainsFunc(c.Sites, func(site Site) bool { return site.ReplacedSite != "" })
+	if hasMoved && c.GetRangeKeyspace(rangeID) == GlobalKeyspace {
 		return c.ListCandidateVoters(rangeID)
 	}
 	return slices.Clone(c.GetVoters(rangeID))
@@ -131,7 +132,7 @@ func (c *Cluster) MoveVoterRoleAutomatically(from, to string) (*Cluster, error) 
 	}
 	// The digest separates the ranks of two different successors, which a rollback of the membership record allows.
 	next.Timestamp += 1 + next.digest%maxAutomaticRankIncrease
-	next.OperatorRank, next.FormerLayout = c.getOperatorRank(), c.FormerLayout
+	next.OperatorRank, next.FormerLayout, next.Keyspaces = c.getOperatorRank(), c.FormerLayout, c.Keyspaces
 	return next, nil
 }
 

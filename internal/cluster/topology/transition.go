@@ -3,6 +3,7 @@ package topology
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -28,6 +29,9 @@ func (c *Cluster) GetNextStep(target *Cluster) (*Cluster, Step, error) {
 	if target.RangeCount != c.RangeCount {
 		return nil, "", fmt.Errorf("range_count of the target is %d, expected %d", target.RangeCount, c.RangeCount)
 	}
+	if !c.HasSameKeyspaces(target) {
+		return nil, "", errors.New("the target has other names or prefixes of keyspaces")
+	}
 	d, final := c.newDraft(), target.newDraft()
 	d.copiesPerSite, d.lastNodeID = final.copiesPerSite, max(d.lastNodeID, final.lastNodeID)
 	// This is c in the form that a draft produces, with the fields that need no step of their own.
@@ -49,6 +53,9 @@ func (c *Cluster) GetNextStep(target *Cluster) (*Cluster, Step, error) {
 }
 
 func (d *draft) applyStep(step Step, final *draft) {
+	for index := range d.keyspaces {
+		d.keyspaces[index].applyStep(step, &final.keyspaces[index])
+	}
 	switch step {
 	case StepCopy:
 		d.nodes = appendMissing(d.nodes, final.nodes)
@@ -101,7 +108,7 @@ func (c *Cluster) ListGainingNodes(target *Cluster) []NodeID {
 			}
 		}
 	}
-	for index := range c.RangeCount {
+	for index := range c.CountAllRanges() {
 		rangeID := RangeID(index)
 		collect(c.GetVoters(rangeID), target.GetVoters(rangeID))
 		for _, site := range target.Sites {
@@ -111,12 +118,18 @@ func (c *Cluster) ListGainingNodes(target *Cluster) []NodeID {
 	return gaining
 }
 
-// CountCopies returns the number of range copies that a site holds.
+// CountCopies returns the number of range copies that a site holds, in all keyspaces.
 func (c *Cluster) CountCopies(site string) (copyCount int) {
 	end := c.RangeCount
 	for _, interval := range slices.Backward(c.HolderIntervals[site]) {
 		copyCount += (end - int(interval.FirstRange)) * len(interval.Nodes)
 		end = int(interval.FirstRange)
 	}
-	return copyCount
+	keyspaceCount := 0
+	for id := range c.CountKeyspaces() {
+		if c.GetKeyspace(id).HasSite(site) {
+			keyspaceCount++
+		}
+	}
+	return copyCount * keyspaceCount
 }
