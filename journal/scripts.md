@@ -30,7 +30,15 @@ The scenario `flood-of-long-write-scripts` sends 500 endless scripts and 500 deb
 | Bucket without a preference for short scripts | 44 | 34 |
 | Bucket with that preference | At most 100, which the scenario requires | 500 |
 
-The leader compiles a new source on the engine, for up to 16 ms at the size limit, and charges the bucket afterwards.
+At first the leader compiled a new source on the engine, for up to 16 ms at the size limit, and charged the bucket afterwards. Now a worker compiles one
+request at a time, and the request keeps the result, so an eviction cannot force a second compilation. Every compilation, also at the origin, sleeps after
+512 tokens, for the reason given [below](#pacing-of-reads). A shorter source stays on the engine, so it never waits behind a flood. With three nodes on two CPUs,
+and 16 clients that each sent new scripts of 9,500 tokens for 8 s, alternating runs gave (the worker and the sleeps were not measured apart):
+
+| Variant | p99 of other clients' reads, ms | Scripts run |
+|---|---|---|
+| On the engine | 13.26, 14.21, 19.39 | 809, 792, 700 |
+| In a worker, with sleeps | 2.31, 3.43, 12.11 | 435, 413, 261 |
 
 ## Pacing of reads
 
@@ -62,3 +70,5 @@ The last is portable, and also limits the CPU that a flood takes. With event loo
   That did not suffice either (3, 11 and 12): the second run of a script without writes hit the cache, and restored its class. The first run now sets the class.
   Three runs then had 2, 1 and 0 refusals in about 130 debits. Their cause is not known.
 - A command's arguments cost a step each, so a loop of `HMGET` with 1,000 fields of a 1 MiB hash ran for 22 ms. They now cost 8 more.
+- Commands on a whole hash were charged by its bytes. With names of two bytes, a loop of `SETHASH` ran for up to 48 ms, and one of `HRANDFIELD` for 31 ms.
+  With a charge for each field, the longest such loop takes 10 ms.

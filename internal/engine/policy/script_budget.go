@@ -11,7 +11,7 @@ const (
 	// scriptBurstCost bounds the scripts that run in a row, and so the delay of a lease renewal. It accumulates during one
 	// step of the visibility grid, which gives scripts about a quarter of an engine.
 	scriptBurstCost = 4
-	// maxShortScriptCost includes the compilation, which a flood of large scripts repeats by evicting them from the cache.
+	// maxShortScriptCost includes the compilation, which the engine does itself for a small source.
 	maxShortScriptCost = 0.25
 	// maxScriptDelay bounds a script's wait, during which later writes of its origin to its range wait too.
 	maxScriptDelay      = 250 * time.Millisecond

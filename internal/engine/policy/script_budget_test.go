@@ -9,7 +9,7 @@ import (
 	"github.com/leasekv/leasekv/internal/base/clock"
 )
 
-// More large scripts than a cache holds are compiled at each call, however short their runs are.
+// A failed compilation costs a whole step limit, however short the run is.
 func TestRepeatedCompilationsLeaveCapacityForShortScripts(t *testing.T) {
 	const debitHash, largeScriptHash = 1, 2
 	budget, now := new(ScriptBudget), clock.Instant(0).Add(time.Hour)

@@ -45,6 +45,8 @@ type proposal struct {
 	recordBytes   int64
 	isLoading     bool
 	hasProbedDisk bool
+	// hasUncachedScript is set while request waits for a compilation.
+	hasUncachedScript bool
 	// evaluationWork is the Outcome.Work of the last evaluation.
 	evaluationWork int
 	// entryExpansionBytes is by how many bytes the entry exceeded the request at its last evaluation.

@@ -19,6 +19,8 @@ type scriptState struct {
 	// cache has the scripts of requests from other nodes, and budget paces those that this node evaluates as a leader.
 	cache  script.Cache
 	budget policy.ScriptBudget
+	// compiling is the proposal whose scripts a worker compiles. There is one at a time, which bounds the CPU of a flood.
+	compiling *proposal
 	// longReads have exceeded command.MaxShortScriptStepCount. Only the first is running.
 	longReads []*readLoad
 }
@@ -29,10 +31,33 @@ func (v *voter) hasCapacityForScripts(p *proposal) bool {
 		return true
 	}
 	e, scriptHash := v.replica.engine, p.request.HashScripts()
-	if e.scripts.budget.HasCapacity(e.clock.now, scriptHash) {
+	if e.scripts.budget.HasCapacity(e.clock.now, scriptHash) && e.pinScripts(p) {
 		return true
 	}
+	if e.scripts.compiling == p {
+		return false
+	}
 	p.isRefused = e.scripts.budget.DecideRefusal(e.clock.now, scriptHash, e.clock.now.Sub(max(p.receivedAt, v.leader.electedAt)))
+	return false
+}
+
+// pinScripts reports whether the evaluation of p needs no slow compilation. Otherwise it starts one, if the worker is idle.
+func (e *Engine) pinScripts(p *proposal) (isPinned bool) {
+	if p.hasUncachedScript && e.scripts.compiling != nil { // Each lookup hashes the source.
+		return false
+	}
+	if pinned := p.request.PinScripts(false); pinned != nil {
+		p.request, p.hasUncachedScript = pinned, false
+		return true
+	}
+	p.hasUncachedScript = true
+	if request := p.request; e.scripts.compiling == nil {
+		e.scripts.compiling = p
+		e.run(ReadQueue, func() error {
+			request = request.PinScripts(true)
+			return nil
+		}, func() { p.request, p.hasUncachedScript, e.scripts.compiling = request, false, nil })
+	}
 	return false
 }
 

@@ -2,11 +2,11 @@ package command
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/redis/script/lua"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
@@ -102,7 +102,7 @@ func (r *Request) EvaluateShortRead(records []storage.Record, now clock.Interval
 // EvaluateLongRead returns the reply of Evaluate for a read. Its scripts sleep between slices of their steps, because the
 // kernel lets a busy thread delay the next check for milliseconds.
 func (r *Request) EvaluateLongRead(records []storage.Record, now clock.Interval) []byte {
-	e := evaluation{now: now, pause: func() { time.Sleep(200 * time.Microsecond) }}
+	e := evaluation{now: now, pause: lua.SleepBetweenSlices}
 	return e.evaluateRequest(r, records).Reply
 }
 

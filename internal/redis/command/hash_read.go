@@ -130,10 +130,12 @@ func parseRandomFieldOptions(options [][]byte) (count int64, parts fieldParts, e
 	return count, fieldParts{true, len(options) == 2}, err
 }
 
-func parseRandomFields(o *operation) (err error) {
-	if len(o.arguments) > 2 {
-		_, _, err = parseRandomFieldOptions(o.arguments[2:])
+func parseRandomFields(o *operation) error {
+	if len(o.arguments) == 2 {
+		return nil
 	}
+	count, _, err := parseRandomFieldOptions(o.arguments[2:])
+	o.distinctFieldCount = int32(min(max(count, 0), hashvalue.MaxFieldCount))
 	return err
 }
 

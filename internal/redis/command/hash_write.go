@@ -164,6 +164,7 @@ func evaluateFieldFloatIncrement(e *evaluation, o *operation) error {
 // newEncodedHashParser extends parse by a check of the encoded hash at valueIndex.
 func newEncodedHashParser(parse func(*operation) error, valueIndex int) func(*operation) error {
 	return func(o *operation) error {
+		o.validatedFieldCount = int32(hashvalue.GetMaxFieldCount(o.arguments[valueIndex]))
 		if _, err := hashvalue.Parse(o.arguments[valueIndex]); err != nil {
 			return fmt.Errorf("ERR %w", err)
 		}

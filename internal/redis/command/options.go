@@ -13,6 +13,8 @@ type options struct {
 	isBlind bool
 	// workPerValueByte is the work of a read for each byte of its value.
 	workPerValueByte int
+	// validatedFieldCount is an upper bound of the fields that the parser has checked, and distinctFieldCount is a positive count of HRANDFIELD.
+	validatedFieldCount, distinctFieldCount int32
 
 	value           []byte
 	condition       condition

@@ -64,6 +64,8 @@ type Request struct {
 	QueueObserver QueueObserver
 	// Scripts, if not nil, spares the evaluation a compilation of each script. It is not a part of the wire form.
 	Scripts *script.Cache
+	// compilations has the results of sources that the evaluation need not look up. See PinScripts.
+	compilations []compilation
 	// readOnlyKeyIndexes lists in ascending order the Keys that scripts must not write. Only AppendWithUser encodes it.
 	readOnlyKeyIndexes []uint64
 

@@ -104,10 +104,10 @@ func evaluateScript(e *evaluation, o *operation) error {
 }
 
 func (e *evaluation) compileScript(source []byte) (*script.Script, error) {
-	cache := e.request.Scripts
-	if cache == nil {
-		cache = new(script.Cache)
+	if pinned := e.request.findCompilation(source); pinned != nil {
+		return pinned.script, pinned.err
 	}
+	cache := e.request.getScriptCache()
 	if compiled := cache.GetScript(script.ComputeSHA(source)); compiled != nil {
 		return compiled, nil
 	}

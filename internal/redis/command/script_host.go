@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/leasekv/leasekv/internal/redis/hashvalue"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/script"
 	"github.com/leasekv/leasekv/internal/storage"
@@ -17,6 +18,8 @@ const (
 	workPerStep                   = 64
 	// argumentStepCount is for each argument after the first key, which the command may look up, sort or copy.
 	argumentStepCount = 8
+	// fieldStepCount is for each field of a hash that a command validates or iterates over, and drawStepCount for each that HRANDFIELD draws without repeats.
+	fieldStepCount, drawStepCount = 2, 10
 	// maxScriptReadSize is more than a script has steps for. It is checked before the reply is built.
 	maxScriptReadSize = script.MaxStepCount * script.BytesPerStep
 	// maxLinearSearchKeyCount is the number of declared keys above which a map finds them.
@@ -134,7 +137,24 @@ func (h *scriptHost) parseCommand(o *operation, arguments [][]byte) error {
 	if spec.parse == nil {
 		return nil
 	}
-	return spec.parse(o)
+	err := spec.parse(o)
+	h.work += int(o.validatedFieldCount) * fieldStepCount * workPerStep
+	return err
+}
+
+// countFieldSteps returns the cost of the fields that a read iterates over or draws, which its reply does not bound.
+func (o *operation) countFieldSteps(record *storage.Record) int {
+	if record.Encoding != storage.PlainHash {
+		return 0
+	}
+	switch fieldCount := hashvalue.Hash(record.Value).CountFields(); o.spec.Name {
+	case "hgetall", "hkeys", "hvals", "hscan":
+		return fieldCount * fieldStepCount
+	case "hrandfield":
+		return min(fieldCount, int(o.distinctFieldCount)) * drawStepCount
+	default:
+		return 0
+	}
 }
 
 func (h *scriptHost) findKeyIndex(key []byte) (keyIndex int, isDeclared bool) {
@@ -161,7 +181,7 @@ func (h *scriptHost) runRead(o *operation) error {
 	if len(records) <= MaxKeyCount {
 		h.records = records
 	}
-	maxSize, work := maxScriptReadSize, o.workPerValueByte*len(records[0].Value)
+	maxSize, work := maxScriptReadSize, o.workPerValueByte*len(records[0].Value)+o.countFieldSteps(&records[0])*workPerStep
 	if h.isShort {
 		maxSize = MaxShortScriptStepCount * script.BytesPerStep
 	}

@@ -11,8 +11,8 @@ import (
 // ScriptRegistry has the scripts that the clients of one server have sent. It is safe for concurrent use.
 type ScriptRegistry struct {
 	Cache script.Cache
-	// compileMutex limits a flood of new scripts to one CPU.
-	compileMutex sync.Mutex
+	// Each mutex limits a flood of new scripts to one CPU. Small scripts do not wait for the sleeps of large ones.
+	quickCompileMutex, slowCompileMutex sync.Mutex
 }
 
 var evalName, readOnlyEvalName = []byte("eval"), []byte("eval_ro")
@@ -69,8 +69,12 @@ func (r *ScriptRegistry) loadScript(source []byte, prepareToBlock func()) (*scri
 		}
 	}
 	prepareToBlock()
-	r.compileMutex.Lock()
-	defer r.compileMutex.Unlock()
+	mutex := &r.quickCompileMutex
+	if len(source) > script.MaxQuickSourceSize {
+		mutex = &r.slowCompileMutex
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
 	return r.Cache.LoadScript(source)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasekv/leasekv/internal/redis/hashvalue"
 	"github.com/leasekv/leasekv/internal/redis/script"
 	"github.com/leasekv/leasekv/internal/storage"
 )
@@ -155,5 +156,25 @@ func TestScriptIsChargedForEachCommandArgument(t *testing.T) {
 	}
 	for _, name := range []string{"HMGET", "HSET"} {
 		require.GreaterOrEqual(t, countSteps(name)-countSteps("UNKNOWN"), (argumentStepCount-1)*argumentCount, name)
+	}
+}
+
+func TestScriptIsChargedForEachFieldOfWholeHash(t *testing.T) {
+	const fieldCount = 2000
+	fields := make([]hashvalue.Field, fieldCount)
+	for index := range fields {
+		fields[index].Name = []byte{byte(index), byte(index >> 8)}
+	}
+	hash := hashvalue.Build(fields)
+	for call, minStepsPerField := range map[string]int{
+		"'SETHASH', KEYS[1], ARGV[1], 'invalid'":             fieldStepCount,
+		"'SETHASH', KEYS[1], ARGV[1]":                        fieldStepCount,
+		"'HSCAN', KEYS[1], 0, 'MATCH', ''":                   fieldStepCount,
+		fmt.Sprintf("'HRANDFIELD', KEYS[1], %d", fieldCount): drawStepCount + 3, // The reply's elements cost at least 3.
+	} {
+		request, err := Parse(2, [][]byte{[]byte("EVAL"), []byte("redis.pcall(" + call + ")"), []byte("1"), []byte("a"), hash})
+		require.NoError(t, err)
+		outcome := request.Evaluate([]storage.Record{{Exists: true, Encoding: storage.PlainHash, Value: hash}}, testTime)
+		require.GreaterOrEqual(t, outcome.RunStepCount, minStepsPerField*fieldCount, call)
 	}
 }

@@ -63,6 +63,14 @@ func Parse(data []byte) (Hash, error) {
 	return h, nil
 }
 
+// GetMaxFieldCount returns an upper bound of the fields that Parse checks in data, which may be invalid.
+func GetMaxFieldCount(data []byte) int {
+	if len(data) <= offsetSize {
+		return 0
+	}
+	return min(Hash(data).CountFields(), len(data)/offsetSize)
+}
+
 func (h Hash) getOffset(index int) int { return int(binary.LittleEndian.Uint32(h[offsetSize*index:])) }
 
 // getStart is getOffset, except that the index after the last field is valid.

@@ -16,6 +16,8 @@ import (
 const (
 	// MaxSourceSize is in bytes.
 	MaxSourceSize = 64 << 10
+	// MaxQuickSourceSize bounds the sources that Compile finishes without a sleep, in under a millisecond.
+	MaxQuickSourceSize = lua.CompileSliceSize - 1
 	// MaxStepCount is the budget of a run, for instructions, memory, patterns, commands and the reply together.
 	MaxStepCount = lua.MaxStepCount
 	// BytesPerStep is the amount of memory that a step allocates or copies.

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
+	"time"
 
 	"github.com/yuin/gopher-lua/ast"
 	"github.com/yuin/gopher-lua/parse"
@@ -14,6 +16,9 @@ const (
 	maxTokenCount  = 10_000 // Bounds the time of a compilation.
 	tokenStepCount = 40
 	maxSyntaxDepth = 400
+	// CompileSliceSize is the number of tokens or syntax nodes after which Compile sleeps, because the kernel lets a busy
+	// thread delay others for milliseconds. A source of fewer bytes is compiled without a sleep.
+	CompileSliceSize = 512
 	// As in Lua 5.1.
 	maxLocalCount, maxUpvalueCount = 200, 60
 )
@@ -48,9 +53,10 @@ type compiler struct {
 }
 
 type compilation struct {
-	globals *Table
-	state   *State // Has the budget for lookups in globals, and for number literals.
-	depth   int
+	globals   *Table
+	state     *State // Has the budget for lookups in globals, and for number literals.
+	depth     int
+	nodeCount int
 }
 
 type syntaxError struct{ error }
@@ -66,7 +72,7 @@ func Compile(source []byte, globals *Table) (main Value, stepCount int, err erro
 	if tokenCount > maxTokenCount {
 		return Nil, 0, fmt.Errorf("script exceeds the limit of %d tokens", maxTokenCount)
 	}
-	statements, err := parse.Parse(bytes.NewReader(source), ChunkName)
+	statements, err := parse.Parse(&slicedReader{source, 1 + len(source)/(1+tokenCount/CompileSliceSize), false}, ChunkName)
 	if parseError, isParseError := errors.AsType[*parse.Error](err); isParseError {
 		line, token := parseError.Pos.Line, parseError.Token
 		if line == parse.EOF {
@@ -102,8 +108,37 @@ func countTokens(source []byte) (count int) {
 		if token, err := scanner.Scan(lexer); err != nil || token.Type == parse.EOF {
 			break
 		}
+		sleepAfterSlice(count + 1)
 	}
 	return count
+}
+
+// SleepBetweenSlices leaves the CPU to other threads during a long compilation or run.
+func SleepBetweenSlices() { time.Sleep(200 * time.Microsecond) }
+
+func sleepAfterSlice(count int) {
+	if count%CompileSliceSize == 0 {
+		SleepBetweenSlices()
+	}
+}
+
+// slicedReader interrupts the parser, which has no hook of its own.
+type slicedReader struct {
+	rest      []byte
+	sliceSize int
+	isStarted bool
+}
+
+func (r *slicedReader) Read(buffer []byte) (int, error) {
+	if len(r.rest) == 0 {
+		return 0, io.EOF
+	}
+	if r.isStarted {
+		SleepBetweenSlices()
+	}
+	size := copy(buffer, r.rest[:min(len(r.rest), r.sliceSize)])
+	r.rest, r.isStarted = r.rest[size:], true
+	return size, nil
 }
 
 func (c *compiler) compilePrototype(node *ast.FunctionExpr) *prototype {
@@ -117,6 +152,8 @@ func (c *compiler) compilePrototype(node *ast.FunctionExpr) *prototype {
 // enterNode counts a node of the syntax tree. leaveNode must follow.
 func (c *compiler) enterNode(line int) {
 	c.stepCount++
+	c.nodeCount++
+	sleepAfterSlice(c.nodeCount)
 	if c.depth++; c.depth > maxSyntaxDepth {
 		panic(newSyntaxError(line, "chunk has more than %d syntax levels", maxSyntaxDepth))
 	}
