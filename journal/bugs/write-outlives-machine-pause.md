@@ -67,4 +67,6 @@ A sole voter that reaches no peer does not wait. It receives the same bytes at t
 | A relay checked for a pause only since a write's arrival | It checks since the sample to which the deadline refers |
 | A sole voter trusted its clock although a holder had just sent a write | Such a write makes it wait for the sender's echo |
 
-A leader that is paused together with its neighbor still reorders writes. An echo from another site would reveal that pause, at the cost of a wide-area round trip for the writes of the leader's own site. It is not built.
+**A fifth round** paused several nodes of a site together, as their host would. A leader then took its neighbor's stopped clock as proof, and reordered writes in 75 of 500 random runs. A forwarder did the same
+with its first sample of a holder (`paused-*-has-paused-neighbor*`). Both now count only the clocks of other sites, so the writes of the leader's own site wait a round trip to the nearest other site.
+The first attempts to reproduce the forwarder's case passed: they restarted the voters, and the comparison of wall clocks then revealed the pause.

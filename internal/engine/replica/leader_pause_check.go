@@ -42,13 +42,18 @@ type holderClock struct {
 	confirmedAt clock.Instant
 }
 
+// isPausedSeparately reports whether p's clock counts as evidence. The nodes of one site may share a hypervisor.
+func (e *Engine) isPausedSeparately(p *peer) bool {
+	return p != e.self && (len(e.cluster.Sites) == 1 || !e.isSameSitePeer(p))
+}
+
 // canRevealPause reports whether samples that began at continuousSince span every time that is still unchecked.
 func (e *Engine) canRevealPause(continuousSince clock.Instant) bool {
 	return continuousSince > e.clock.reading.ResumedAt && continuousSince <= e.clock.pause.check.checkedUntil
 }
 
 func (e *Engine) recordHolderClock(s *voterStream, request message.LeaseRequest) {
-	if s.peer == e.self || request.ConfirmedAt == 0 {
+	if !e.isPausedSeparately(s.peer) || request.ConfirmedAt == 0 {
 		return
 	}
 	confirmedAt, hasReference := e.convertRunningTime(request.ConfirmedAt), s.clock.detector.HasReference(&e.clock.reading)
@@ -96,7 +101,7 @@ func (e *Engine) beginPauseCheckAfterDetection(p *peer) {
 
 // requireSenderEcho keeps a sole voter from trusting its clock when another node's write arrives.
 func (r *replica) requireSenderEcho(sender *peer) {
-	if e := r.engine; sender != e.self && r.isVoting() && len(r.voter.appliedVoters) == 1 {
+	if e := r.engine; e.isPausedSeparately(sender) && r.isVoting() && len(r.voter.appliedVoters) == 1 {
 		check := &e.clock.pause.check
 		check.hasResponsivePeer, check.expectsPeerUntil = true, e.clock.now.Add(e.timing.GetMaxGrantDuration())
 		if !e.isHolderResponsive(sender) {
@@ -145,7 +150,7 @@ func (e *Engine) requestEchoIfNeeded() {
 	var nearest, nearestHolder *peer
 	for _, p := range e.peerList {
 		switch {
-		case p == e.self:
+		case !e.isPausedSeparately(p):
 		case p.isResponsive() && (nearest == nil || p.roundTrip.GetEstimate() < nearest.roundTrip.GetEstimate()):
 			nearest = p
 		case e.isHolderResponsive(p) && (nearestHolder == nil || p.voterStream.roundTrip < nearestHolder.voterStream.roundTrip):
@@ -171,7 +176,10 @@ func (e *Engine) restartPauseCheckIfNeeded() {
 	check.hasResponsivePeer = e.clock.now < check.expectsPeerUntil
 	peerWallOffset, echoAt, hasHolderSamples := int64(0), clock.Instant(0), false
 	for _, p := range e.peerList {
-		isResponsive, isHolderResponsive := p != e.self && p.isResponsive(), e.isHolderResponsive(p)
+		if !e.isPausedSeparately(p) {
+			continue
+		}
+		isResponsive, isHolderResponsive := p.isResponsive(), e.isHolderResponsive(p)
 		check.hasResponsivePeer = check.hasResponsivePeer || isResponsive || isHolderResponsive
 		if isResponsive && e.canRevealPause(p.reference.continuousSince) || isHolderResponsive && e.canRevealPause(p.voterStream.clock.continuousSince) {
 			return

@@ -68,7 +68,7 @@ func (op *operation) forward(target *peer) {
 		next = message.FromSite
 	}
 	if next == message.FromSite && op.needsEntry && target.EchoAt < op.arrivedAt || op.acceptDeadline != 0 && !target.hasCurrentReference() ||
-		op.awaitPauseCheck(target) {
+		op.needsPauseCheck(target) {
 		op.holdUntilEcho(target)
 		return
 	}

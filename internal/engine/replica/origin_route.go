@@ -53,7 +53,7 @@ func (op *operation) routeWrite() {
 		op.forward(r.forwardPeer)
 	case canForward && len(r.writes) == 0 && r.getPinnedPath() != nil:
 		op.forward(r.uncertainPath)
-	case op.awaitPauseCheck(r.getWriteTarget()):
+	case op.needsPauseCheck(r.getWriteTarget()):
 		r.holdWrite(op)
 	case r.canOriginate():
 		r.startWrite(op)

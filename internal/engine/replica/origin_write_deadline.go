@@ -50,7 +50,7 @@ func (e *Engine) recordClockReference(p *peer, reply message.LeaseReply) {
 			p.reference.continuousSince = e.clock.now
 		}
 		p.reference.sentAt, p.reference.receivedAt = reply.SentAt, e.getRunningTime()
-		if p != e.self {
+		if e.isPausedSeparately(p) {
 			e.recordPauseCheck(p.reference.continuousSince, reply.EchoAt)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // Rule R5: a pause of this machine between the start of a write's timeout and a sample of the target's clock would prolong the
-// converted deadline. A peer whose samples span that interval rules the pause out. If there is none, wall time limits the deadline.
+// converted deadline. A peer in another site whose samples span that interval rules the pause out. If there is none, wall time limits the deadline.
 
 // timeoutStart is a reading of this node's clocks that no pause separates from the computation of a write's deadline.
 type timeoutStart struct {
@@ -54,7 +54,7 @@ func (e *Engine) checkForPause(target *peer, start timeoutStart) pauseCheck {
 	result := pauseCheckUnavailable
 	for _, p := range e.peerList {
 		switch since := p.reference.continuousSince; {
-		case p == e.self || since == 0 || since >= start.at:
+		case !e.isPausedSeparately(p) || since == 0 || since >= start.at:
 		case p.EchoAt >= target.reference.continuousSince:
 			return pauseExcluded
 		case p.isResponsive() && p.hasCurrentReference():
@@ -64,19 +64,9 @@ func (e *Engine) checkForPause(target *peer, start timeoutStart) pauseCheck {
 	return result
 }
 
-// awaitPauseCheck reports whether the write must wait for a peer's reply before it goes to target. It then asks those in this site at once.
-func (op *operation) awaitPauseCheck(target *peer) bool {
-	e := op.replica.engine
-	if op.acceptDeadline == 0 || e.checkForPause(target, op.timeoutStart) != pauseCheckPending {
-		return false
-	}
-	for _, p := range e.peerList {
-		if p != e.self && p.hasCurrentReference() && e.isSameSitePeer(p) {
-			p.holderStream.needsRenewal = true
-			e.requestFlush()
-		}
-	}
-	return true
+// needsPauseCheck reports whether the write must wait for a peer's next lease reply before it goes to target.
+func (op *operation) needsPauseCheck(target *peer) bool {
+	return op.acceptDeadline != 0 && op.replica.engine.checkForPause(target, op.timeoutStart) == pauseCheckPending
 }
 
 // getMaxDeadlineDuration returns a limit for message.Deadline.Duration that an undetected pause cannot have raised.

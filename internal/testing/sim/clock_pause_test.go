@@ -11,7 +11,17 @@ import (
 // pauseMachine pauses the node together with its clocks, and the platform does not report it. duringPause must return
 // within duration. No protocol protects a read that precedes the voters' messages, so the caller enables the probes again.
 func (s *simulation) pauseMachine(id topology.NodeID, duration time.Duration, duringPause func()) {
-	p, resumeAt := s.getNode(id).process, s.now+duration
+	resumeAt := s.now + duration
+	s.startMachinePause(id, duration)
+	duringPause()
+	if s.now >= resumeAt {
+		s.failf("precondition", "duringPause returned %v after the resume", s.now-resumeAt)
+	}
+	s.runFor(resumeAt - s.now + time.Microsecond)
+}
+
+func (s *simulation) startMachinePause(id topology.NodeID, duration time.Duration) {
+	p := s.getNode(id).process
 	p.isProbeDisabled = true
 	p.clockPauseCount++
 	s.schedule(duration, func() {
@@ -19,11 +29,6 @@ func (s *simulation) pauseMachine(id topology.NodeID, duration time.Duration, du
 		p.node.sourceError.offset -= duration
 	})
 	s.pauseProcess(p, duration)
-	duringPause()
-	if s.now >= resumeAt {
-		s.failf("precondition", "duringPause returned %v after the resume", s.now-resumeAt)
-	}
-	s.runFor(resumeAt - s.now + time.Microsecond)
 }
 
 func (s *simulation) enableProbes(id topology.NodeID) {

@@ -109,6 +109,8 @@ var mutations = []mutation{
 	{"r5-paused-leader-trusts-own-client", "engine/replica/leader_pause_check.go", "return s != nil && sentAt != 0 &&", "return sender == e.self || s != nil && sentAt != 0 &&"},
 	{"r5-paused-leader-ignores-sender-clock", "engine/replica/leader_pause_check.go", " && s.clock.detector.IsTimeExplained(&e.clock.reading, sentAt)", ""},
 	{"r5-paused-leader-keeps-unchecked-write", "engine/replica/clock_pause.go", "if mayBeReordered && e.isUnchecked(p) {", "if false {"},
+	{"r5-paused-leader-trusts-neighbor", "engine/replica/leader_pause_check.go", "len(e.cluster.Sites) == 1 || !e.isSameSitePeer(p)", "true"},
+	{"r5-paused-origin-trusts-neighbor", "engine/replica/origin_write_pause.go", "case !e.isPausedSeparately(p) ||", "case p == e.self ||"},
 	{"r5-paused-leader-trusts-first-sample", "engine/replica/leader_pause_check.go", " && continuousSince <= e.clock.pause.check.checkedUntil", ""},
 	{"r5-paused-leader-ignores-wall-time", "engine/replica/leader_pause_check.go", "if peerWallOffset > check.maxWallOffset+", "if false && peerWallOffset > check.maxWallOffset+"},
 	{"r5-paused-sole-voter-trusts-clock", "engine/replica/leader_pause_check.go", "!check.hasResponsivePeer && len(v.appliedVoters) == 1", "len(v.appliedVoters) == 1"},

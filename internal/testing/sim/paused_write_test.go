@@ -93,6 +93,20 @@ var pausedWriteScenarios = []scenario{
 	{"paused-write-meets-late-clock", 3, 1, useNeighborsAndScheduledWrites, pausedForward{silenceDuration: 100 * time.Millisecond, holderOffset: -6 * time.Second}.runScript},
 	{"paused-write-first-samples-late-clock", 3, 1, useNeighborsAndScheduledWrites,
 		pausedForward{silenceDuration: 100 * time.Millisecond, requestDelay: 5 * time.Second, holderOffset: -6 * time.Second}.runScript},
+	{"paused-origin-has-paused-neighbors", 3, 1, useNeighborsAndScheduledWrites,
+		pausedForward{silenceDuration: 150 * time.Millisecond, requestDelay: 5 * time.Second, pausesNeighbors: true}.runScript},
+	{"paused-leader-has-paused-neighbor", 1, 2, func(chosen *settings) {
+		useScheduledWrites(chosen)
+		chosen.siteNodeCounts[0], chosen.rangeCount = 2, 2
+	}, func(s *simulation) {
+		s.runUntil(func() bool { return isLeader(s.getNode(1)) })
+		s.runFor(3 * time.Second)
+		s.hasWrongClocks = true
+		s.runTemplate(2, "SET key id")
+		s.pauseWithWriteInTransit(200*time.Millisecond, func() { s.startMachinePause(2, transitPauseDuration-time.Millisecond) })
+		s.requireNoOverwrite(s.startTemplate(1, "SET key id"))
+		s.runFor(answerTimeout)
+	}},
 }
 
 func useTwoScheduledSlots(chosen *settings) {
@@ -130,6 +144,7 @@ type pausedForward struct {
 	silenceDuration time.Duration // For how long after the resume only the holder reaches the forwarder.
 	requestDelay    time.Duration // Of the forwarder's first request for the holder's clock.
 	holderOffset    time.Duration // The error of the holder's wall clock.
+	pausesNeighbors bool          // The site's other nodes, except the holder, are paused too, and reach the forwarder.
 }
 
 func (c pausedForward) runScript(s *simulation) {
@@ -142,10 +157,15 @@ func (c pausedForward) runScript(s *simulation) {
 	s.restartWithSourceError(forwarder, 0) // It then has no sample of the holder's clock.
 	s.runFor(s.leasePeriod)
 	s.addLinkFault(5*time.Second+c.silenceDuration, linkFault{isStalled: true, isAffected: func(from, to *node, _ transport.Channel) bool {
-		return to.id == forwarder && from.id != holder
+		return to.id == forwarder && from.id != holder && (!c.pausesNeighbors || from.site != to.site)
 	}})
 	if c.requestDelay != 0 {
 		s.stallMessages(c.requestDelay, nodeIDs{forwarder}, nodeIDs{holder}, transport.LeaseChannel)
+	}
+	for _, id := range s.cluster.GetSiteNodes(s.getNode(holder).site) {
+		if c.pausesNeighbors && id != holder && id != forwarder {
+			s.startMachinePause(id, 5*time.Second)
+		}
 	}
 	s.runPausedWrite(forwarder, 5*time.Second)
 }

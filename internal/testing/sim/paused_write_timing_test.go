@@ -5,10 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/network/transport"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 const transitPauseDuration = 7 * time.Second
@@ -34,20 +32,6 @@ func (s *simulation) pauseWithWriteInTransit(delay time.Duration, duringPause fu
 	}})
 	s.startTemplate(origin, "SET key id")
 	s.pauseMachine(1, transitPauseDuration, duringPause)
-}
-
-func TestLeaderPausedWithItsNeighborKeepsWriteOrder(t *testing.T) {
-	chosen := getScenarioSettings(1, 2)
-	chosen.siteNodeCounts[0], chosen.rangeCount = 2, 2
-	violation := runWithFirstLeader(1, chosen, func(s *simulation) {
-		s.runTemplate(2, "SET key id")
-		s.pauseWithWriteInTransit(200*time.Millisecond, func() { s.pauseMachine(2, transitPauseDuration-time.Millisecond, func() {}) })
-		s.requireNoOverwrite(s.startTemplate(1, "SET key id"))
-	}).Violation
-	if violation != nil {
-		require.Equal(t, "stale-read", violation.Kind, violation)
-	}
-	assert.Nil(knownissue.ExpectFailure(t, "nodes-paused-together"), violation)
 }
 
 // The pause begins while the leader takes its first samples of the peers' clocks.
