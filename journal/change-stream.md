@@ -66,3 +66,21 @@ These are single runs. In the last two, the generator's own p99 lateness was ove
 
 An export could spool snapshots and changes to disk and merge them, which needs space for all data. Opening all snapshots first leaves only the changes of that moment
 to keep in memory. The price is that an export cannot continue at another node.
+
+## An export under peak writes
+
+The export read its open snapshots range by range. Every range has records in every segment, so no segment was freed before the last range. At 30,000 writes a second, collected
+segments accumulated at 110 MB/s. On a disk of twice the data the export failed at 77%, and new keys got `OOM`. The export's duration and the free space both grow with the data, so no size was safe.
+
+| Option | Verdict |
+|---|---|
+| Open a few ranges at a time, as a backup does | Not built. A cut at the start needs the old values of the ranges that are not open yet. A cut at the end needs a second line for some keys, or a copy of all data at the client |
+| Send a key's old value when it is overwritten | Not built. It needs the least space, but adds a queue and a read to the store's write path |
+| Read all ranges in the order of the segments, and collected segments first | Chosen. No format changes, and the reads become sequential |
+
+With 2.5 GB on tmpfs, 15,000 uniform writes a second and three CPUs, the export took 16 s and kept at most 60 MB, without a trend (one run).
+The reader must take the live records of the collected segments, which are about as many bytes as the writes. A slower one still fills the disk, so the node's limit stays.
+That limit was the reserve, which is below the point where new keys are refused. It now includes the garbage that the store may yet accumulate.
+
+A cursor sorted all its locations before the first record. A counting sort by segment replaces that, and each segment's records are sorted when it is read.
+A backup's first request had 16 ranges, which is 10 GB at the full size. It now has one, and later ones grow up to eightfold.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/changestream"
@@ -19,13 +20,19 @@ func (c *exportCommand) Run(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	var lines []byte
+	var outputMutex sync.Mutex
+	buffers := sync.Pool{New: func() any { return new([]byte) }}
 	keyCount, byteCount, reportedAt := 0, 0, time.Now()
 	exportTime, err := client.Export(ctx, c.Match, func(records []changestream.Record) error {
-		lines = lines[:0]
+		buffer := buffers.Get().(*[]byte)
+		defer buffers.Put(buffer)
+		lines := (*buffer)[:0]
 		for _, record := range records {
 			lines = jsonlines.AppendRecord(lines, record)
 		}
+		*buffer = lines
+		outputMutex.Lock()
+		defer outputMutex.Unlock()
 		if _, err := output.Write(lines); err != nil {
 			return err
 		}

@@ -57,7 +57,7 @@ func (e *exporter) hasExpired(r Record) bool {
 }
 
 // Export passes each key that matches and existed at one time to addRecords, once. It returns that time, which is
-// after the start of the call. It fails if a node does after the first record.
+// after the start of the call. It calls addRecords concurrently, and fails if a node does after the first record.
 func (c *Client) Export(ctx context.Context, match string, addRecords func([]Record) error) (Time, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	e := newExporter(c, match, c.newCursor())
@@ -66,12 +66,8 @@ func (c *Client) Export(ctx context.Context, match string, addRecords func([]Rec
 			source.response.closeBody()
 		}
 	}()
-	var mutex sync.Mutex
 	addLiveRecords := func(records []Record) error {
-		records = slices.DeleteFunc(records, func(r Record) bool { return !r.Exists || e.hasExpired(r) })
-		mutex.Lock()
-		defer mutex.Unlock()
-		return addRecords(records)
+		return addRecords(slices.DeleteFunc(records, func(r Record) bool { return !r.Exists || e.hasExpired(r) }))
 	}
 	group.Go(func() error {
 		if err := e.openSnapshots(ctx); err != nil {
@@ -137,7 +133,7 @@ func (e *exporter) requestSnapshots(ctx context.Context, routes *router, refused
 	var requests sync.WaitGroup
 	for node, cursors := range cursorsByNode {
 		source, body := &exportSource{node: node}, e.client.newRequest(e.match)
-		sources, body.Cursors = append(sources, source), cursors
+		sources, body.Cursors, body.MergesSnapshots = append(sources, source), cursors, true
 		requests.Go(func() {
 			if source.response, source.err = e.client.sendRequest(ctx, node, SnapshotPath, body); source.err != nil {
 				return
@@ -229,6 +225,9 @@ func (e *exporter) readRecords(source *exportSource, addRecords func([]Record) e
 		frame, err := source.response.readFrame()
 		if err != nil {
 			return fmt.Errorf("node %s stopped sending: %w", source.node.Name, err)
+		}
+		if len(frame.Refusals) > 0 {
+			return newRefusalError(source.node, frame.Refusals[0])
 		}
 		if err := addRecords(slices.DeleteFunc(frame.Records, isOverlaid)); err != nil {
 			return err

@@ -42,6 +42,8 @@ type Request struct {
 	MarksInexactTimes bool `json:"mark_inexact_times,omitempty"`
 	// AcceptsHashes is set by a reader that can decode a hash. Any other response ends before its first hash.
 	AcceptsHashes bool `json:"hashes,omitempty"`
+	// MergesSnapshots allows the records of all snapshots in any order before their ends, and the cause DiskShortage.
+	MergesSnapshots bool `json:"merge_snapshots,omitempty"`
 }
 
 // ClusterReply is a node's view of its cluster.
@@ -80,6 +82,8 @@ const (
 	Replaced
 	// GoneInSameEpoch is Gone at a node whose lease shows that no recovery has followed the cursor.
 	GoneInSameEpoch
+	// DiskShortage ends a whole response, whose snapshots keep disk space that the node needs.
+	DiskShortage
 )
 
 // Refusal ends the part of a response that concerns one range.
@@ -208,7 +212,7 @@ func DecodeFrame(data []byte, rangeCount int) (*Frame, error) {
 		return OpenedSnapshot{Snapshot{d.readRange(), d.ReadBool(), Time(d.ReadUvarint())}, d.readCursor(0)}
 	})
 	f.Refusals = readList(d, func() Refusal {
-		return Refusal{d.readRange(), RefusalCause(d.ReadUvarintBelow(uint64(GoneInSameEpoch) + 1))}
+		return Refusal{d.readRange(), RefusalCause(d.ReadUvarintBelow(uint64(DiskShortage) + 1))}
 	})
 	flags := d.ReadUvarint()
 	if flags >= frameFlagLimit {

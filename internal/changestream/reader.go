@@ -20,8 +20,9 @@ const (
 	// minFollowDuration bounds how often a follow request is replaced in order to add ranges.
 	minFollowDuration = time.Second
 	// A snapshot request has as many ranges as a node sends in about targetSnapshotDuration.
+	// Its snapshots keep the node from freeing disk space, and one range can have gigabytes.
 	targetSnapshotDuration    = 2 * time.Second
-	initialSnapshotRangeCount = 16
+	initialSnapshotRangeCount = 1
 	// maxSettlingLag exceeds the time by which an entry's timestamp can follow its evaluation: a lead and the width of the leader's
 	// interval. It lets a reader settle times while it catches up, which it does without proofs.
 	maxSettlingLag Time = 15_000

@@ -126,6 +126,9 @@ func IsChangedPatternsError(err error) bool {
 }
 
 func newRefusalError(node *topology.Node, refusal Refusal) error {
-	causes := [...]error{Unavailable: errors.New("the node has no lease, or is behind the cursor"), Gone: ErrHistoryGone, Replaced: ErrHistoryReplaced, GoneInSameEpoch: ErrHistoryGone}
+	causes := [...]error{
+		Unavailable: errors.New("the node has no lease, or is behind the cursor"), Gone: ErrHistoryGone, Replaced: ErrHistoryReplaced, GoneInSameEpoch: ErrHistoryGone,
+		DiskShortage: errors.New("the node is short of disk space, because the output is slower than the writes whose old values it must keep"),
+	}
 	return fmt.Errorf("range %d at node %s: %w", refusal.Range, node.Name, causes[refusal.Cause])
 }

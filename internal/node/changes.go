@@ -74,7 +74,7 @@ func (s *server) maintainChangeHistory(ctx context.Context, handler *changeserve
 			if usage == nil {
 				continue
 			}
-			handler.LimitSnapshots(usage.AvailableDiskBytes, s.capacity.limits.GetDiskReserveBytes())
+			handler.LimitSnapshots(usage.AvailableDiskBytes, s.capacity.limits.GetSnapshotFloorBytes(*usage))
 			err := s.changes.archive.Maintain(now, s.options.Config.ChangeHistoryLimit, s.capacity.limits.GetSpareDiskBytes(*usage))
 			if err != nil && now.After(nextWarningAt) {
 				s.logger.Warn("the files of the change history are incomplete", "error", err)
@@ -117,3 +117,5 @@ func (c changeSource) OpenSnapshot(rangeID topology.RangeID, after storage.Posit
 	}
 	return <-result
 }
+
+func (c changeSource) NewMergedCursor() storage.MergedCursor { return c.server.store.NewMergedCursor() }

@@ -12,7 +12,6 @@ import (
 	"github.com/leasekv/leasekv/internal/node/keyscan"
 	"github.com/leasekv/leasekv/internal/node/slotmonitor"
 	"github.com/leasekv/leasekv/internal/redis/resp"
-	"github.com/leasekv/leasekv/internal/storage/logstore"
 )
 
 // memoryPerConnection is the share of the base memory for each connection. One with TLS and a partial command takes
@@ -36,9 +35,7 @@ func (s *server) createClientServer() (func() error, error) {
 		options.TLSConfig, options.Users = s.credentials.GetClientListenerConfig(), s.credentials.GetUsers()
 		options.CheckUsersConfirmed = s.checkUsersConfirmed
 	}
-	if store, isLog := s.store.(*logstore.Store); isLog {
-		options.PrefetchKeys = func(slots []topology.Slot, keys, values [][]byte) { s.prefetchKeys(store, slots, keys, values) }
-	}
+	options.PrefetchKeys = s.prefetchKeys
 	var err error
 	if s.clients, err = resp.NewServer(s, options); err != nil {
 		return nil, err
@@ -59,14 +56,14 @@ func (s *server) getUsage(intervals []resp.RangeInterval) resp.Usage {
 	return usage
 }
 
-func (s *server) prefetchKeys(store *logstore.Store, slots []topology.Slot, keys, values [][]byte) {
+func (s *server) prefetchKeys(slots []topology.Slot, keys, values [][]byte) {
 	rangeIDs, cluster := make([]topology.RangeID, 0, resp.MaxPrefetchCount), s.GetCluster()
 	for index, slot := range slots {
 		rangeIDs = append(rangeIDs, cluster.LocateHashedKeys(slot, keys[index:index+1]))
 	}
 	engines := s.getEngines()
 	engines.PrefetchViewPointers(rangeIDs)
-	store.PrefetchKeys(rangeIDs, keys, values)
+	s.store.PrefetchKeys(rangeIDs, keys, values)
 	engines.PrefetchViews(rangeIDs)
 }
 

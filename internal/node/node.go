@@ -26,6 +26,7 @@ import (
 	"github.com/leasekv/leasekv/internal/redis/resp"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/datadir"
+	"github.com/leasekv/leasekv/internal/storage/logstore"
 	"github.com/leasekv/leasekv/internal/storage/wal"
 )
 
@@ -71,7 +72,7 @@ type server struct {
 	credentials *security.Credentials // nil without TLS.
 	directory   *datadir.Directory
 	log         *wal.Log
-	store       storage.Store
+	store       *logstore.Store
 	repairer    recordRepairer
 	capacity    capacityMonitor
 	changes     changeHistory

@@ -111,3 +111,13 @@ type Cursor interface {
 	Next() (write Write, isValid bool, err error)
 	Close()
 }
+
+// MergedCursor reads several cursors of one store in the order of its files, which the store can free once they are read.
+// Cursors that are read one after another would keep all files until the last one is read.
+type MergedCursor interface {
+	// AddCursor takes a cursor that has not been read, before the first call of Next. Its duration grows with the
+	// cursor's range. The caller closes the cursor after the last call of Next.
+	AddCursor(Cursor)
+	// Next is Cursor.Next. cursorIndex counts the calls of AddCursor before that of the write's cursor.
+	Next() (cursorIndex int, write Write, isValid bool, err error)
+}

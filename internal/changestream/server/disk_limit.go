@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// abortTimeout lets a reader that is slow, but not blocked, receive the cause.
+const abortTimeout = 500 * time.Millisecond
+
 var errDiskReserve = errors.New("the open snapshots keep store files that the node must free")
 
 // snapshotResponses are those whose open snapshots keep the store from freeing files.
@@ -35,10 +38,11 @@ func (s *Server) LimitSnapshots(availableBytes, reserveBytes int64) {
 	s.snapshots.mutex.Lock()
 	defer s.snapshots.mutex.Unlock()
 	s.snapshots.availableBytes = availableBytes
+	deadline := time.Now().Add(abortTimeout)
 	for r, initialBytes := range s.snapshots.initialAvailableBytes {
-		if availableBytes < min(reserveBytes, initialBytes/4*3) && !r.isAborted.Swap(true) {
+		if availableBytes < min(reserveBytes, initialBytes/4*3) && r.abortDeadline.CompareAndSwap(nil, &deadline) {
 			s.options.Logger.Warn("ending a snapshot response of the change stream", "error", errDiskReserve, "available_bytes", availableBytes)
-			_ = http.NewResponseController(r.writer).SetWriteDeadline(time.Now()) // After an error, the response's writes fail too.
+			_ = http.NewResponseController(r.writer).SetWriteDeadline(deadline) // After an error, the response's writes fail too.
 		}
 	}
 }

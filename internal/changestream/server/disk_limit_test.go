@@ -29,7 +29,7 @@ func TestBlockedSnapshotResponseEndsWhenDiskFallsBelowReserve(t *testing.T) {
 	r := <-responses
 	s.LimitSnapshots(70, 100)
 	s.LimitSnapshots(50, 40)
-	require.False(t, r.isAborted.Load())
+	require.False(t, r.isAborted())
 	s.LimitSnapshots(50, 100)
 	require.Error(t, <-results)
 }

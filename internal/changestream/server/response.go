@@ -27,8 +27,11 @@ type response struct {
 	buffer    []byte
 	hasFailed bool // The client has disconnected, or has lost its role.
 	hasHash   bool // A selected write is a hash.
-	isAborted atomic.Bool
+	// abortDeadline is nil until LimitSnapshots ends the response.
+	abortDeadline atomic.Pointer[time.Time]
 }
+
+func (r *response) isAborted() bool { return r.abortDeadline.Load() != nil }
 
 func (r *response) readRequest(request *http.Request) error {
 	body, err := io.ReadAll(http.MaxBytesReader(r.writer, request.Body, maxRequestBytes))
@@ -103,8 +106,10 @@ func (r *response) sendFrame(frame *changestream.Frame, encodedRecords []byte) (
 	if err := controller.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return err
 	}
-	if r.isAborted.Load() { // The new deadline may have replaced that of LimitSnapshots.
-		return errDiskReserve
+	if r.isAborted() { // The new deadline may have replaced that of LimitSnapshots.
+		if err := controller.SetWriteDeadline(*r.abortDeadline.Load()); err != nil {
+			return err
+		}
 	}
 	if _, err := (&net.Buffers{r.buffer, encodedRecords}).WriteTo(r.writer); err != nil {
 		return err

@@ -43,6 +43,8 @@ type Node interface {
 	DescribeCluster() (changestream.ClusterReply, error)
 	// OpenSnapshot waits for the result of Engine.OpenSnapshot.
 	OpenSnapshot(rangeID topology.RangeID, after storage.Position) replica.Snapshot
+	// NewMergedCursor returns a reader for the cursors of such snapshots.
+	NewMergedCursor() storage.MergedCursor
 }
 
 // Options configure a Server.

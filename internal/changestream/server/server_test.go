@@ -37,6 +37,8 @@ func (unleasedNode) OpenSnapshot(topology.RangeID, storage.Position) replica.Sna
 	panic("a snapshot was opened without a proof")
 }
 
+func (unleasedNode) NewMergedCursor() storage.MergedCursor { return nil }
+
 func buildUserEntries(keyPattern string) []security.UserEntry {
 	return []security.UserEntry{{
 		Name: "fraud", Role: security.RoleReadOnly, KeyPatterns: []string{keyPattern}, PasswordHashes: []security.PasswordHash{security.HashPassword("secret")},

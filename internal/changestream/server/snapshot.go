@@ -1,7 +1,11 @@
 package server
 
 import (
+	"errors"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/engine/replica"
@@ -15,6 +19,8 @@ const (
 	snapshotBytesPerSecond = 200e6
 	barrierTimeout         = 3 * time.Second
 	barrierPollInterval    = 2 * time.Millisecond
+	// maxConcurrentOpenCount snapshots share one wait for the engine and the store, whose writes they delay meanwhile.
+	maxConcurrentOpenCount = 16
 )
 
 // DescribeSnapshot adds to frame a snapshot that was opened after p held.
@@ -54,45 +60,73 @@ func (s *Server) serveSnapshots(r *response) error {
 			time.Sleep(barrierPollInterval)
 		}
 	}
+	results := make([]replica.Snapshot, len(proofs))
+	var openings errgroup.Group
+	openings.SetLimit(maxConcurrentOpenCount)
+	for index, cursor := range r.request.Cursors {
+		results[index].Range = cursor.Range
+		if _, isStored := proofs[index].GetState(); isStored {
+			openings.Go(func() error {
+				results[index] = s.node.OpenSnapshot(cursor.Range, getPosition(cursor.RangeCursor))
+				return nil
+			})
+		}
+	}
+	_ = openings.Wait() // No opening returns an error.
 	var header changestream.Frame
 	var snapshots []replica.Snapshot
-	for index, cursor := range r.request.Cursors {
-		opened := replica.Snapshot{Range: cursor.Range}
-		if _, isStored := proofs[index].GetState(); isStored {
-			opened = s.node.OpenSnapshot(cursor.Range, getPosition(cursor.RangeCursor))
-		}
+	for index, opened := range results {
 		if proofs[index].DescribeSnapshot(&header, opened); opened.Cursor != nil {
 			snapshots = append(snapshots, opened)
 		}
 	}
 	err := r.sendFrame(&header, nil)
-	records := make([]byte, 0, 2*snapshotFrameBytes)
-	for _, opened := range snapshots {
+	records, groupSize := make([]byte, 0, 2*snapshotFrameBytes), 1
+	if r.request.MergesSnapshots {
+		groupSize = max(len(snapshots), 1)
+	}
+	for group := range slices.Chunk(snapshots, groupSize) {
 		if err == nil {
-			err = s.sendRecords(r, opened, records)
+			err = s.sendRecords(r, group, records)
 		}
-		opened.Cursor.Close()
+		for _, opened := range group {
+			opened.Cursor.Close()
+		}
+	}
+	if errors.Is(err, errDiskReserve) && r.request.MergesSnapshots {
+		return r.sendFrame(&changestream.Frame{Refusals: []changestream.Refusal{{Range: r.request.Cursors[0].Range, Cause: changestream.DiskShortage}}}, nil)
 	}
 	return err
 }
 
-func (s *Server) sendRecords(r *response, opened replica.Snapshot, records []byte) error {
+// sendRecords sends the records of snapshots in the store's order, and then the end of each snapshot.
+func (s *Server) sendRecords(r *response, snapshots []replica.Snapshot, records []byte) error {
+	merged := s.node.NewMergedCursor()
+	for _, opened := range snapshots {
+		merged.AddCursor(opened.Cursor)
+		if err := r.sendFrame(&changestream.Frame{}, nil); err != nil { // All ranges together can outlast the reader's timeout.
+			return err
+		}
+	}
 	for scannedBytes := 0; ; {
-		write, isValid, err := opened.Cursor.Next()
+		snapshotIndex, write, isValid, err := merged.Next()
 		if err != nil {
 			return err
 		}
 		if !isValid {
-			return r.sendFrame(&changestream.Frame{IsSnapshotEnd: true}, records)
+			break
 		}
-		if (write.Exists || opened.IsIncremental) && r.selectWrite(&write) {
-			record, err := ConvertSnapshotWrite(opened, write)
+		if opened := &snapshots[snapshotIndex]; (write.Exists || opened.IsIncremental) && r.selectWrite(&write) {
+			record, err := ConvertSnapshotWrite(*opened, write)
 			if err != nil {
 				return err
 			}
 			records = record.AppendTo(records)
 		}
 		if scannedBytes += len(write.Key) + len(write.Value) + 16; scannedBytes >= snapshotFrameBytes {
+			if r.isAborted() {
+				return errDiskReserve
+			}
 			if err := r.sendFrame(&changestream.Frame{}, records); err != nil {
 				return err
 			}
@@ -100,6 +134,13 @@ func (s *Server) sendRecords(r *response, opened replica.Snapshot, records []byt
 			records, scannedBytes = records[:0], 0
 		}
 	}
+	for range snapshots {
+		if err := r.sendFrame(&changestream.Frame{IsSnapshotEnd: true}, records); err != nil {
+			return err
+		}
+		records = nil
+	}
+	return nil
 }
 
 func getPosition(cursor changestream.RangeCursor) storage.Position {

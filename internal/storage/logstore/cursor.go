@@ -1,53 +1,37 @@
 package logstore
 
 import (
-	"cmp"
 	"errors"
-	"io"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/logstore/index"
 	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
-const (
-	// prefetchCount is the number of reads that a cursor has in flight while it misses the page cache.
-	prefetchCount = 16
-	// prefetchesPerMiss reads are prefetched after a miss.
-	prefetchesPerMiss = 64 * prefetchCount
-	// minRecordWorkBytes makes a cursor that yields do so once per prefetchCount records.
-	minRecordWorkBytes = yieldBytes / prefetchCount
-	// maxGapBytes is the longest distance between two records of one read.
-	maxGapBytes = 4 << 10
-)
-
 // cursor holds the locations of its records, and keeps their segments open even if they are collected. It copies the
-// locations of a page before the page changes, or else at the first call of Next.
+// locations of a page before the page changes, or else when a mergedCursor takes it.
 type cursor struct {
 	store                        *Store
 	rangeID                      topology.RangeID
 	storedRange                  *rangeIndex // Nil once every page is copied.
 	afterVersion, tombstoneFloor uint64
-	// While index is set, Store.writeMutex guards uncopiedPages and locations.
+	// While storedRange is set, Store.writeMutex guards uncopiedPages and copiedPages.
 	uncopiedPages map[*index.Page]struct{}
-	locations     []record.Location // Not returned yet.
-	segments      map[int]*segment  // By segment index.
+	copiedPages   [][]record.Location
+	// segments has the unread ones by segment index. The locations in segment i are locations[starts[i]:starts[i+1]].
+	segments  []*segment
+	locations []record.Location
+	starts    []uint32
 	// repairedEntries has the entries of openedIndex that a repair has moved since, by their former addresses. Store.writeMutex guards it.
 	repairedEntries map[record.LogAddress]index.Entry
 	openedIndex     *rangeIndex
 
-	// buffer has the bytes from bufferStart to the end of the first bufferedCount locations.
-	buffer        []byte
-	bufferStart   record.Location
-	bufferedCount int
-	// The first prefetchedCount locations are buffered, or are covered by prefetchedReadCount prefetches.
-	prefetchedCount, prefetchedReadCount, prefetchCredit int
-	yielder                                              yielder
+	reader *mergedCursor // Serves Next.
 }
 
 // OpenCursor implements storage.Store. It visits no key. The cursor later keeps 8 bytes per selected key.
@@ -57,7 +41,7 @@ func (s *Store) OpenCursor(rangeID topology.RangeID, afterVersion uint64) (stora
 	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	c := &cursor{store: s, rangeID: rangeID, storedRange: s.getRange(rangeID), afterVersion: afterVersion, yielder: s.newYielder()}
+	c := &cursor{store: s, rangeID: rangeID, storedRange: s.getRange(rangeID), afterVersion: afterVersion}
 	if c.storedRange == nil {
 		return c, nil
 	}
@@ -66,8 +50,8 @@ func (s *Store) OpenCursor(rangeID topology.RangeID, afterVersion uint64) (stora
 		c.uncopiedPages[current] = struct{}{}
 	}
 	c.openedIndex, c.repairedEntries = c.storedRange, map[record.LogAddress]index.Entry{}
-	c.segments = make(map[int]*segment, len(s.segments)+len(s.coldSegments))
 	for _, held := range slices.Concat(s.segments, s.coldSegments) {
+		c.segments = append(c.segments, make([]*segment, max(held.segmentIndex+1-len(c.segments), 0))...)
 		held.referenceCount.Add(1)
 		c.segments[held.segmentIndex] = held
 	}
@@ -87,10 +71,14 @@ func (c *cursor) copyPage(source *index.Page) {
 		return
 	}
 	delete(c.uncopiedPages, source)
+	locations := make([]record.Location, 0, index.MaxPageKeyCount)
 	for selected := range source.IterateEntries() {
 		if selected.Version > c.afterVersion {
-			c.locations = append(c.locations, record.Location(selected.Location))
+			locations = append(locations, record.Location(selected.Location))
 		}
+	}
+	if len(locations) > 0 {
+		c.copiedPages = append(c.copiedPages, slices.Clone(locations))
 	}
 }
 
@@ -100,103 +88,77 @@ func (c *cursor) detachFromIndex() {
 	c.storedRange, c.uncopiedPages = nil, nil
 }
 
-// copyRemainingPages holds writeMutex for one page at a time. It then releases the segments that have no selected record.
-func (c *cursor) copyRemainingPages() {
+// copyRemainingPages holds writeMutex for one page at a time.
+func (c *cursor) copyRemainingPages(y *yielder) {
 	mutex := &c.store.writeMutex
 	mutex.Lock()
+	defer mutex.Unlock()
 	for source := range c.uncopiedPages {
 		c.copyPage(source)
 		mutex.Unlock()
-		c.yielder.addWork(minRecordWorkBytes)
+		y.addWork(minRecordWorkBytes)
 		mutex.Lock()
 	}
-	c.detachFromIndex()
-	mutex.Unlock()
-	slices.SortFunc(c.locations, func(left, right record.Location) int {
-		return cmp.Compare(left&^record.TombstoneBit, right&^record.TombstoneBit)
-	})
-	for segmentIndex := range c.segments {
-		if _, isUsed := slices.BinarySearchFunc(c.locations, segmentIndex, func(l record.Location, segmentIndex int) int { return l.GetSegmentIndex() - segmentIndex }); !isUsed {
-			c.releaseSegment(segmentIndex)
-		}
+	if c.storedRange != nil {
+		c.detachFromIndex()
 	}
 }
 
+// groupLocations is a counting sort of copiedPages by segment index. It releases the segments that have no selected record.
+func (c *cursor) groupLocations() {
+	c.starts = make([]uint32, len(c.segments)+1)
+	for _, locations := range c.copiedPages {
+		for _, source := range locations {
+			c.starts[source.GetSegmentIndex()]++
+		}
+	}
+	for segmentIndex := range c.segments {
+		if c.starts[segmentIndex] == 0 {
+			c.releaseSegment(segmentIndex)
+		} else if c.segments[segmentIndex] == nil {
+			panic(fmt.Sprintf("the index of range %d refers to the missing segment index %d", c.rangeID, segmentIndex))
+		}
+	}
+	for segmentIndex := range c.segments {
+		c.starts[segmentIndex+1] += c.starts[segmentIndex]
+	}
+	c.locations = make([]record.Location, c.starts[len(c.segments)])
+	for _, locations := range c.copiedPages {
+		for _, source := range locations {
+			c.starts[source.GetSegmentIndex()]--
+			c.locations[c.starts[source.GetSegmentIndex()]] = source
+		}
+	}
+	c.copiedPages = nil
+}
+
+// getLocations returns the selected records of holder.
+func (c *cursor) getLocations(holder *segment) []record.Location {
+	if holder.segmentIndex >= len(c.segments) || c.segments[holder.segmentIndex] != holder {
+		return nil
+	}
+	return c.locations[c.starts[holder.segmentIndex]:c.starts[holder.segmentIndex+1]]
+}
+
 func (c *cursor) releaseSegment(segmentIndex int) {
+	if c.segments[segmentIndex] == nil {
+		return
+	}
 	if err := c.segments[segmentIndex].releaseReference(); err != nil {
 		slog.Error("closing a segment of a store cursor failed", "error", err)
 	}
-	delete(c.segments, segmentIndex)
+	c.segments[segmentIndex] = nil
 }
 
 func (c *cursor) GetTombstoneFloor() uint64 { return c.tombstoneFloor }
 
-// selectRead returns how many of the sorted locations one read covers, which is at least one, and its length.
-func selectRead(locations []record.Location) (recordCount int, length int64) {
-	first := locations[0]
-	for _, next := range locations {
-		distance := next.GetOffset() - first.GetOffset()
-		if recordCount > 0 && (next.GetSegmentIndex() != first.GetSegmentIndex() || distance > length+maxGapBytes || distance+int64(next.GetSize()) > yieldBytes) {
-			break
-		}
-		recordCount, length = recordCount+1, max(length, distance+int64(next.GetSize()))
-	}
-	return recordCount, length
-}
-
-// fillBuffer leaves the buffer short if the file is.
-func (c *cursor) fillBuffer() error {
-	first := c.locations[0]
-	if c.bufferStart != 0 && c.bufferStart.GetSegmentIndex() != first.GetSegmentIndex() {
-		c.releaseSegment(c.bufferStart.GetSegmentIndex())
-	}
-	recordCount, length := selectRead(c.locations)
-	c.prefetchedCount, c.prefetchedReadCount = max(c.prefetchedCount, recordCount), max(c.prefetchedReadCount-1, 0)
-	for ; c.prefetchCredit > 0 && c.prefetchedReadCount < prefetchCount && c.prefetchedCount < len(c.locations); c.prefetchCredit-- {
-		next := c.locations[c.prefetchedCount]
-		nextCount, nextLength := selectRead(c.locations[c.prefetchedCount:])
-		c.segments[next.GetSegmentIndex()].file.Advise(disk.Prefetch, next.GetOffset(), nextLength)
-		c.prefetchedCount, c.prefetchedReadCount = c.prefetchedCount+nextCount, c.prefetchedReadCount+1
-	}
-	c.buffer = slices.Grow(c.buffer[:0], int(length))[:length]
-	readBytes, isMiss, err := readPolling(c.segments[first.GetSegmentIndex()].file, c.buffer, first.GetOffset(), c.store.options.ShouldYield)
-	if isMiss {
-		c.prefetchCredit = prefetchesPerMiss
-	}
-	if c.buffer, c.bufferStart, c.bufferedCount = c.buffer[:readBytes], first, recordCount; errors.Is(err, io.EOF) {
-		return nil
-	}
-	return err
-}
-
 func (c *cursor) Next() (write storage.Write, isValid bool, err error) {
-	if c.storedRange != nil {
-		c.copyRemainingPages()
+	if c.reader == nil {
+		c.reader = c.store.newMergedCursor()
+		c.reader.AddCursor(c)
 	}
-	if len(c.locations) == 0 {
-		return storage.Write{}, false, nil
-	}
-	if c.bufferedCount == 0 {
-		err = c.fillBuffer()
-	}
-	source := c.locations[0]
-	if start := int(source.GetOffset() - c.bufferStart.GetOffset()); err == nil && start+source.GetSize() > len(c.buffer) {
-		err = record.ErrInvalidRecord
-	} else if err == nil {
-		encoded := record.Record(c.buffer[start:][:source.GetSize()])
-		if err = encoded.VerifyWrite(c.rangeID, source, &write); err != nil {
-			err = c.store.repairWrite(err, c.rangeID, c.segments[source.GetSegmentIndex()], source, encoded, &write)
-		}
-		if err != nil && c.readRepairedWrite(source, encoded, &write) {
-			err = nil
-		}
-	}
-	if err != nil {
-		return storage.Write{}, false, c.reportReadError(source, err)
-	}
-	c.locations, c.bufferedCount, c.prefetchedCount = c.locations[1:], c.bufferedCount-1, c.prefetchedCount-1
-	c.yielder.addWork(max(source.GetSize(), minRecordWorkBytes))
-	return write, true, nil
+	_, write, isValid, err = c.reader.Next()
+	return write, isValid, err
 }
 
 // readRepairedWrite reads the record that has replaced the damaged one at source, unless its key has changed since.

@@ -94,7 +94,10 @@ func (c *chainChecker) requireProgress() {
 	}
 	now := changestream.Time(time.Now().UnixMilli())
 	exported := map[string]bool{}
+	var exportedMutex sync.Mutex
 	exportTime, err := c.client.Export(c.Context(), "chain:*", func(records []changestream.Record) error {
+		exportedMutex.Lock()
+		defer exportedMutex.Unlock()
 		for _, record := range records {
 			if exported[string(record.Key)] {
 				return fmt.Errorf("key %s is exported twice", record.Key)
