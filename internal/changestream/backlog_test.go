@@ -19,7 +19,7 @@ const timeoutTickCount = int(time.Minute / tickInterval)
 // of getFrame, unless that is nil. frameIndex restarts with each request. It returns at the first error, or after three timeouts.
 func runTicksAfterFailover(t *testing.T, getFrame func(frameIndex int) *Frame) (tickCount int, _ error) {
 	template := buildTwelveSites(t)
-	cluster, err := topology.NewCluster(1, 2, template.Sites, template.Nodes)
+	cluster, err := topology.NewCluster(2, 1, template.Sites, template.Nodes)
 	require.NoError(t, err)
 	client := &Client{options: Options{Config: &config.Config{Cluster: cluster}, UnavailableTimeout: time.Minute}, initial: ClusterReply{Cluster: cluster}}
 	r := newReader(client, ReadOptions{}, &Cursor{Site: "site-00", Ranges: []RangeCursor{{Term: 1, Index: 1}, {Term: 1, Index: 1}}}, Consumer{})
