@@ -188,7 +188,7 @@ func (p *participant) checkAnswer(answer Status, expectedDigest string) error {
 // listVoters returns the nodes that vote on at least one range, sorted by ID.
 func listVoters(cluster *topology.Cluster) []*topology.Node {
 	var ids []topology.NodeID
-	for rangeIndex := range cluster.RangeCount {
+	for rangeIndex := range cluster.CountAllRanges() {
 		ids = append(ids, cluster.GetVoters(topology.RangeID(rangeIndex))...)
 	}
 	slices.Sort(ids)

@@ -42,8 +42,8 @@ func (s *server) recordDelayedRead(latency time.Duration) {
 // Submit implements resp.Backend.
 func (s *server) Submit(request *command.Request, done func(reply []byte, isLocal bool)) {
 	done = s.latencies.timeRequest(request, done)
-	drivers, rangeID := s.shards.Load().drivers, s.GetCluster().LocateHashedKeys(request.Slot, request.Keys)
-	d := drivers[rangeID.GetShardIndex(len(drivers))]
+	rangeID := s.GetCluster().LocateHashedKeys(request.Slot, request.Keys)
+	d := s.shards.Load().getDriver(rangeID)
 	if s.isRemoved.Load() {
 		done(command.EncodeClusterDown("this node has been removed from the cluster"), false)
 	} else if !s.IsReady() {

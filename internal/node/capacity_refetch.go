@@ -26,7 +26,7 @@ type dataSize struct{ keyCount, byteCount int64 }
 
 func (s *server) newRangeSizesRoute() admin.Route {
 	return admin.NewJSONRoute("GET "+rangeSizesPath, func(context.Context, struct{}) ([]int64, error) {
-		return s.capacity.getRangeSizes(s.GetCluster().RangeCount), nil
+		return s.capacity.getRangeSizes(s.GetCluster().CountAllRanges()), nil
 	})
 }
 
@@ -35,7 +35,7 @@ func (s *server) refetchAfterDeletes(ctx context.Context) {
 	var rangeIDs []topology.RangeID
 	var stored, remaining dataSize
 	cluster := s.GetCluster()
-	storedSizes := s.capacity.getRangeSizes(cluster.RangeCount)
+	storedSizes := s.capacity.getRangeSizes(cluster.CountAllRanges())
 	isHeld := func(rangeID topology.RangeID) bool {
 		return slices.Contains(cluster.GetHolders(s.self.Site, rangeID), s.self.ID)
 	}
@@ -44,7 +44,7 @@ func (s *server) refetchAfterDeletes(ctx context.Context) {
 	}
 	for _, ranges := range groupRangesByVoters(cluster, isHeld) {
 		keyCount, sizes := s.measureRangesAtVoter(ctx, cluster, ranges)
-		if len(sizes) != cluster.RangeCount {
+		if len(sizes) != cluster.CountAllRanges() {
 			return
 		}
 		remaining.keyCount += keyCount
@@ -80,7 +80,7 @@ func (s *server) discardMovedRanges(ctx context.Context, cluster *topology.Clust
 		}
 	}
 	// A voter needs a current copy to learn of its removal, and so fetches a discarded range again. The larger half takes the free space first.
-	storedSizes := s.capacity.getRangeSizes(cluster.RangeCount)
+	storedSizes := s.capacity.getRangeSizes(cluster.CountAllRanges())
 	slices.SortFunc(rangeIDs, func(left, right topology.RangeID) int { return cmp.Compare(storedSizes[left], storedSizes[right]) })
 	for half := range slices.Chunk(rangeIDs, max((len(rangeIDs)+1)/2, 1)) {
 		if discardedCount := s.discardOutdatedCopies(half); discardedCount > 0 {
@@ -101,7 +101,7 @@ func (s *server) discardOutdatedCopies(rangeIDs []topology.RangeID) (discardedCo
 }
 
 func groupRangesByVoters(cluster *topology.Cluster, isIncluded func(topology.RangeID) bool) (groups []resp.RangeInterval) {
-	for rangeID := range topology.RangeID(cluster.RangeCount) {
+	for rangeID := range topology.RangeID(cluster.CountAllRanges()) {
 		if !isIncluded(rangeID) {
 			continue
 		}

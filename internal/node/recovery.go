@@ -43,7 +43,7 @@ func (s *server) listCopies(ctx context.Context) (admin.EncodedCopies, error) {
 
 func (s *server) stopVoters(ctx context.Context, fences []forcedrecovery.Fence) (admin.EncodedCopies, error) {
 	for _, fence := range fences {
-		if err := fence.Validate(s.GetCluster().RangeCount); err != nil {
+		if err := fence.Validate(s.GetCluster().CountAllRanges()); err != nil {
 			return nil, err
 		}
 	}
@@ -56,7 +56,7 @@ func (s *server) stopVoters(ctx context.Context, fences []forcedrecovery.Fence) 
 
 func (s *server) resumeRanges(ctx context.Context, resumptions []forcedrecovery.Resumption) (struct{}, error) {
 	for _, order := range resumptions {
-		if err := order.Validate(s.GetCluster().RangeCount); err != nil {
+		if err := order.Validate(s.GetCluster().CountAllRanges()); err != nil {
 			return struct{}{}, err
 		}
 	}
@@ -65,8 +65,8 @@ func (s *server) resumeRanges(ctx context.Context, resumptions []forcedrecovery.
 
 // storeCluster returns once the node durably has cluster, or a configuration of at least that rank.
 func (s *server) storeCluster(ctx context.Context, cluster *topology.Cluster) error {
-	if rangeCount := s.GetCluster().RangeCount; cluster == nil || cluster.RangeCount != rangeCount || cluster.GetNode(s.self.ID) == nil {
-		return fmt.Errorf("expected a configuration with range_count %d and node ID %d", rangeCount, s.self.ID)
+	if rangeCount := s.GetCluster().RangeCount; cluster == nil || cluster.RangeCount != rangeCount || !cluster.HasSameKeyspaces(s.GetCluster()) || cluster.GetNode(s.self.ID) == nil {
+		return fmt.Errorf("expected a configuration with range_count %d, this node's keyspaces and node ID %d", rangeCount, s.self.ID)
 	}
 	return s.awaitShards(ctx, func(engine *replica.Engine, done func()) {
 		engine.SetCluster(cluster)

@@ -196,11 +196,9 @@ func countServableRanges(cluster *topology.Cluster, names []string) (rangeCount 
 		named := slices.DeleteFunc(cluster.ListFormerAndCurrentVoters(rangeID), func(id topology.NodeID) bool { return !slices.Contains(names, cluster.GetNode(id).Name) })
 		return len(named) >= rangelog.GetMajority(len(voters))
 	}
-	if cluster.SupportsSettingsQuorums() && !hasMajority(command.LocateMembershipKey(cluster)) && len(names) < settings.GetNodeQuorumSize(len(cluster.Nodes)) {
-		return 0
-	}
-	for rangeID := range topology.RangeID(cluster.RangeCount) {
-		if hasMajority(rangeID) {
+	hasQuorum := !cluster.SupportsSettingsQuorums() || hasMajority(command.LocateMembershipKey(cluster)) || len(names) >= settings.GetNodeQuorumSize(len(cluster.Nodes))
+	for rangeID := range topology.RangeID(cluster.CountAllRanges()) {
+		if (hasQuorum || cluster.GetRangeKeyspace(rangeID) != topology.GlobalKeyspace) && hasMajority(rangeID) {
 			rangeCount++
 		}
 	}

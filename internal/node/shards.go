@@ -22,6 +22,10 @@ type shardSet struct {
 	drivers []*runner.Driver
 }
 
+func (s *shardSet) getDriver(rangeID topology.RangeID) *runner.Driver {
+	return s.drivers[s.engines.LocateEngine(rangeID)]
+}
+
 // shardHost implements replica.Host for one shard.
 type shardHost struct {
 	*server
@@ -155,9 +159,9 @@ func (s *server) tryReceiveMessage(from topology.NodeID, channel transport.Chann
 }
 
 func (s *server) routeMessage(from topology.NodeID, channel transport.Channel, payload []byte, mayWait bool) (isTaken bool) {
-	drivers := s.shards.Load().drivers
-	index, payload, isTagged := transport.RemoveShardTag(payload, len(drivers))
-	return !isTagged || drivers[index].ReceiveMessage(from, channel, payload, mayWait)
+	shards := s.shards.Load()
+	index, payload, isTagged := transport.RemoveShardTag(payload, len(shards.engines.SelectKeyspace(topology.GlobalKeyspace)))
+	return !isTagged || index >= len(shards.drivers) || shards.drivers[index].ReceiveMessage(from, channel, payload, mayWait)
 }
 
 // getEngines is for the methods that are safe for concurrent use.
@@ -165,8 +169,7 @@ func (s *server) getEngines() replica.EngineSet { return s.shards.Load().engines
 
 // callShard runs call with exclusive access to the range's engine. It reports false, without running it, after a halt.
 func (s *server) callShard(rangeID topology.RangeID, call func(*replica.Engine)) bool {
-	drivers := s.shards.Load().drivers
-	return drivers[rangeID.GetShardIndex(len(drivers))].CallEngine(call)
+	return s.shards.Load().getDriver(rangeID).CallEngine(call)
 }
 
 // callShards is callShard for each engine in turn.
@@ -190,7 +193,7 @@ var errStopping = errors.New("the node is stopping")
 
 // awaitShards runs call in each engine, and waits until each has called done.
 func (s *server) awaitShards(ctx context.Context, call func(engine *replica.Engine, done func())) error {
-	completions, callCount := make(chan struct{}, topology.MaxShardCount), 0
+	completions, callCount := make(chan struct{}, topology.MaxShardCount+topology.MaxKeyspaceCount), 0
 	if !s.callShards(func(engine *replica.Engine) { callCount++; call(engine, func() { completions <- struct{}{} }) }) {
 		return errStopping
 	}

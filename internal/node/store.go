@@ -66,7 +66,7 @@ func (s *server) openStore(ctx context.Context) (func() error, error) {
 }
 
 func findSoleVoterRange(cluster *topology.Cluster, id topology.NodeID) (_ topology.RangeID, isFound bool) {
-	for rangeID := range topology.RangeID(cluster.RangeCount) {
+	for rangeID := range topology.RangeID(cluster.CountAllRanges()) {
 		if voters := cluster.GetVoters(rangeID); len(voters) == 1 && voters[0] == id {
 			return rangeID, true
 		}

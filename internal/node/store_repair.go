@@ -94,7 +94,7 @@ func (s *server) deleteRedundantCorruptStore(ctx context.Context, storePath stri
 func (s *server) groupRangesByOtherCopyCount(ctx context.Context) map[int][]topology.RangeID {
 	cluster, bases, isAsked := s.GetCluster(), maps.Clone(s.capacity.initialLogBases), map[topology.NodeID]bool{}
 	for rangeID, base := range bases {
-		if base.Index <= 1 || int(rangeID) >= cluster.RangeCount { // The log starts at the empty range.
+		if base.Index <= 1 || int(rangeID) >= cluster.CountAllRanges() { // The log starts at the empty range.
 			delete(bases, rangeID)
 			continue
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/settingssync"
 	"github.com/leasekv/leasekv/internal/redis/command"
 )
@@ -24,39 +25,43 @@ func (m *settingsManager) getConfirmation() settingssync.Confirmation {
 	return m.node.getEngines().GetConfirmation()
 }
 
+func (m *settingsManager) getKeyspaceConfirmation(keyspace topology.KeyspaceID) settingssync.Confirmation {
+	return m.node.getEngines().GetKeyspaceConfirmation(keyspace)
+}
+
 // awaitConfirmation returns settingssync.ConfirmationPending only after the deadline.
-func (m *settingsManager) awaitConfirmation(deadline time.Time) settingssync.Confirmation {
-	if state := m.getConfirmation(); state != settingssync.ConfirmationPending {
+func (m *settingsManager) awaitConfirmation(keyspace topology.KeyspaceID, deadline time.Time) settingssync.Confirmation {
+	if state := m.getKeyspaceConfirmation(keyspace); state != settingssync.ConfirmationPending {
 		return state
 	} else if !m.node.IsReady() {
 		return settingssync.Unconfirmed
 	}
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
-	for m.getConfirmation() == settingssync.ConfirmationPending && ctx.Err() == nil {
+	for m.getKeyspaceConfirmation(keyspace) == settingssync.ConfirmationPending && ctx.Err() == nil {
 		select {
 		case m.confirmationPoller <- struct{}{}:
-			if m.getConfirmation() == settingssync.ConfirmationPending {
+			if m.getKeyspaceConfirmation(keyspace) == settingssync.ConfirmationPending {
 				time.Sleep(confirmationPollInterval)
 			}
 			<-m.confirmationPoller
 		case <-ctx.Done():
 		}
 	}
-	return m.getConfirmation()
+	return m.getKeyspaceConfirmation(keyspace)
 }
 
 // checkAdminUsersConfirmed is admin.Guard.CheckUsersConfirmed.
 func (m *settingsManager) checkAdminUsersConfirmed(deadline time.Time) error {
-	if state := m.awaitConfirmation(deadline); state != settingssync.Unconfirmed {
+	if state := m.awaitConfirmation(topology.GlobalKeyspace, deadline); state != settingssync.Unconfirmed {
 		return confirmationErrors[state]
 	}
 	return admin.ErrNoMajority
 }
 
 // checkUsersConfirmed returns an error reply.
-func (s *server) checkUsersConfirmed(deadline time.Time) error {
-	if err := confirmationErrors[s.settings.awaitConfirmation(deadline)]; err != nil {
+func (s *server) checkUsersConfirmed(keyspace topology.KeyspaceID, deadline time.Time) error {
+	if err := confirmationErrors[s.settings.awaitConfirmation(keyspace, deadline)]; err != nil {
 		return cmp.Or(s.checkServing(), err)
 	}
 	return nil

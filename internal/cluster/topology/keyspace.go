@@ -31,6 +31,8 @@ type Keyspace struct {
 	Sites []string `json:"sites"`
 	// VoterSites are the elements of Sites that vote on every range of the keyspace.
 	VoterSites []string `json:"voter_sites"`
+	// LeavingSites are former elements of Sites. They get entries until the change ends, because one tells them to discard their copies.
+	LeavingSites []string `json:"leaving_sites,omitempty"`
 	// AllowsForwarding lets other sites pass commands to the voters, instead of refusing them. They still store nothing.
 	AllowsForwarding bool `json:"forwarding,omitempty"`
 	// FormerLayout is as in Cluster.
@@ -39,6 +41,11 @@ type Keyspace struct {
 
 // HasSite reports whether site stores the keys. A nil Keyspace is the global one.
 func (k *Keyspace) HasSite(site string) bool { return k == nil || slices.Contains(k.Sites, site) }
+
+// MayHaveCopies reports whether entries and snapshots may reach site.
+func (k *Keyspace) MayHaveCopies(site string) bool {
+	return k.HasSite(site) || slices.Contains(k.LeavingSites, site)
+}
 
 // IsServedAt reports whether keys and values may reach site. A nil Keyspace is the global one.
 func (k *Keyspace) IsServedAt(site string) bool { return k.HasSite(site) || k.AllowsForwarding }

@@ -34,8 +34,10 @@ func (k *Keyspace) applyStep(step Step, final *Keyspace) {
 		k.Sites = appendMissing(k.Sites, final.Sites)
 	case StepSwitch:
 		k.VoterSites, k.AllowsForwarding = final.VoterSites, final.AllowsForwarding
-	case StepDrop, StepRemove:
-		k.Sites = final.Sites
+	case StepDrop:
+		k.Sites, k.LeavingSites = final.Sites, slices.DeleteFunc(slices.Clone(appendMissing(k.LeavingSites, k.Sites)), final.HasSite)
+	case StepRemove:
+		k.LeavingSites = nil
 	}
 }
 
@@ -44,6 +46,7 @@ func (d *draft) removeDestroyedSites(keyspace *Keyspace, unreachable []NodeID) e
 	isDestroyed := func(name string) bool { return d.findSite(name) == nil }
 	voterCount, formerSites := len(keyspace.VoterSites), keyspace.Sites
 	keyspace.Sites = slices.DeleteFunc(slices.Clone(keyspace.Sites), isDestroyed)
+	keyspace.LeavingSites = slices.DeleteFunc(slices.Clone(keyspace.LeavingSites), isDestroyed)
 	voters := slices.DeleteFunc(slices.Clone(keyspace.VoterSites), isDestroyed)
 	successors, unreachableCounts := slices.Clone(keyspace.Sites), d.countNodesBySite(unreachable)
 	slices.SortStableFunc(successors, func(left, right string) int { return unreachableCounts[left] - unreachableCounts[right] })

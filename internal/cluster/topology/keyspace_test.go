@@ -69,10 +69,12 @@ func TestKeyspaceChangeCopiesBeforeItSwitchesAndDrops(t *testing.T) {
 		{StepCopy, []string{"s2", "s3", "s4", "s5", "s6"}, []string{"s2", "s3", "s4"}},
 		{StepSwitch, []string{"s2", "s3", "s4", "s5", "s6"}, []string{"s3", "s4", "s6"}},
 		{StepDrop, []string{"s3", "s4", "s6"}, []string{"s3", "s4", "s6"}},
+		{StepRemove, []string{"s3", "s4", "s6"}, []string{"s3", "s4", "s6"}},
 	} {
 		next, step, err := c.GetNextStep(target)
 		require.NoError(t, err)
 		require.Equal(t, []any{expected.step, expected.sites, expected.voters}, []any{step, next.Keyspaces[0].Sites, listVoterSites(next, 8)})
+		require.Equal(t, step != StepRemove, next.Keyspaces[0].MayHaveCopies("s2"))
 		c = next
 	}
 	require.Equal(t, target.GetID().Digest, c.GetID().Digest)

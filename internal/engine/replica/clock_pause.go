@@ -96,6 +96,9 @@ func (e *Engine) expireQueuedProposals() {
 func (s EngineSet) GetPauseDetectionTimes() (earliest, latest clock.Instant) {
 	earliest = clock.Never
 	for _, e := range s {
+		if !e.isKeyspaceServed.Load() {
+			continue // It has no peer that could reveal a pause, and no command depends on it.
+		}
 		detectedAt := clock.Instant(e.clock.pause.handledAt.Load())
 		earliest, latest = min(earliest, detectedAt), max(latest, detectedAt)
 	}

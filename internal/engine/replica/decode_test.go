@@ -96,7 +96,7 @@ func FuzzReceive(f *testing.F) {
 	f.Fuzz(func(t *testing.T, channel uint8, payload []byte) {
 		host := &isolatedHost{}
 		engine, err := newEngine(Options{
-			NodeID: 2, Cluster: cluster, LeasePeriod: 2 * time.Second, MemoryBytes: 1 << 30, Clock: host, Random: rand.New(rand.NewPCG(1, 2)),
+			NodeID: 2, Cluster: cluster, Shard: cluster.ListShards(1)[0], LeasePeriod: 2 * time.Second, MemoryBytes: 1 << 30, Clock: host, Random: rand.New(rand.NewPCG(1, 2)),
 			Network: host, Store: memory.NewStore(), Log: memory.NewLog(), Changes: changelog.NewLog(cluster.RangeCount, make([]byte, 1<<12), nil), Host: host, Logger: slog.New(slog.DiscardHandler),
 		}, storedRanges{})
 		if err != nil {

@@ -126,7 +126,7 @@ type Engine struct {
 	options   Options
 	timing    policy.Timing
 	processID rangelog.ProcessID
-	cluster   *topology.Cluster
+	cluster   *topology.Cluster // The view of the shard's keyspace.
 	site      string
 	logger    *slog.Logger
 
@@ -142,6 +142,7 @@ type Engine struct {
 	// Readers access these fields without the caller's lock.
 	visibility        atomic.Pointer[VisibilityPolicy]
 	repeatedReadCount atomic.Uint64
+	isKeyspaceServed  atomic.Bool
 	replicas          []atomic.Pointer[replica] // Indexed by range; allocated on first use.
 
 	replicaList []*replica
@@ -222,14 +223,16 @@ func newEngine(options Options, stored storedRanges) (*Engine, error) {
 	e := &Engine{
 		options:    options,
 		processID:  rangelog.ProcessID(options.Random.Uint64() | 1),
-		cluster:    options.Cluster,
 		site:       node.Site,
 		logger:     options.Logger,
-		replicas:   make([]atomic.Pointer[replica], options.Cluster.RangeCount),
-		filters:    make([]duplicateFilter, options.Cluster.RangeCount),
+		replicas:   make([]atomic.Pointer[replica], options.Shard.EndRange),
+		filters:    make([]duplicateFilter, options.Shard.EndRange),
 		peers:      map[topology.NodeID]*peer{},
 		holder:     lease.NewHolder(),
 		nextWakeAt: clock.Never,
+	}
+	if e.selectKeyspace(options.Cluster); e.GetKeyspace() != topology.GlobalKeyspace {
+		e.options.Network = residentNetwork{options.Network, e}
 	}
 	e.holder.OmitsPauseMargin = options.OmitsPauseMargin
 	e.applySettings(cmp.Or(options.Settings, new(settings.Settings)))
@@ -452,6 +455,14 @@ func (e *Engine) sweepReplicas() {
 		e.unsweptCount, e.sweepCursor = e.unsweptCount-1, (e.sweepCursor+1)%len(e.replicaList)
 		e.replicaList[e.sweepCursor].requestReroute()
 	}
+}
+
+// findReplica takes a range of any shard. It returns nil unless the engine has a replica of it.
+func (e *Engine) findReplica(rangeID topology.RangeID) *replica {
+	if !e.options.Shard.HasRange(rangeID) {
+		return nil
+	}
+	return e.replicas[rangeID].Load()
 }
 
 func (e *Engine) getReplica(rangeID topology.RangeID) *replica {

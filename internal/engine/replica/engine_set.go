@@ -11,7 +11,7 @@ import (
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
-// EngineSet has the engines of one node, indexed by shard. They share the clock, the store and the log, and no protocol
+// EngineSet has the engines of one node, in the order of Cluster.ListShards. They share the clock, the store and the log, and no protocol
 // state: each exchanges messages only with the same shard of other nodes. The methods are safe for concurrent use.
 type EngineSet []*Engine
 
@@ -21,8 +21,8 @@ type storedRanges struct {
 	logs   map[topology.RangeID]*storage.RangeLog
 }
 
-// NewEngineSet loads the stored ranges and joins the protocol. It divides the node's options among shardCount engines,
-// and calls connectShard to set the Network and the Host of each.
+// NewEngineSet loads the stored ranges and joins the protocol. It divides the node's options among shardCount engines
+// and those of the regional keyspaces, and calls connectShard to set the Network and the Host of each.
 func NewEngineSet(options Options, shardCount int, connectShard func(*Options)) (_ EngineSet, err error) {
 	var stored storedRanges
 	if stored.states, err = options.Store.LoadRanges(); err != nil {
@@ -31,9 +31,11 @@ func NewEngineSet(options Options, shardCount int, connectShard func(*Options)) 
 	if stored.logs, err = options.Log.LoadRanges(); err != nil {
 		return nil, fmt.Errorf("load Raft logs: %w", err)
 	}
-	engines := make(EngineSet, shardCount)
-	for index := range engines {
-		divided := options.divideAmongShards(topology.Shard{Index: index, Count: shardCount})
+	shards := options.Cluster.ListShards(shardCount)
+	engines := make(EngineSet, len(shards))
+	options.MemoryBytes /= int64(shardCount + options.countServedKeyspaces())
+	for index, shard := range shards {
+		divided := options.selectShard(shard)
 		connectShard(&divided)
 		if engines[index], err = newEngine(divided, stored); err != nil {
 			return nil, err
@@ -43,20 +45,55 @@ func NewEngineSet(options Options, shardCount int, connectShard func(*Options)) 
 	return engines, nil
 }
 
-func (o Options) divideAmongShards(shard topology.Shard) Options {
-	o.Shard = shard
-	o.MemoryBytes /= int64(shard.Count)
-	o.DigestInterval *= time.Duration(shard.Count)
-	if shard.Count > 1 {
-		o.Random, o.Logger = rand.New(rand.NewPCG(o.Random.Uint64(), o.Random.Uint64())), o.Logger.With("shard", shard.Index)
+// countServedKeyspaces returns the number of regional keyspaces whose engines use memory at this node.
+func (o Options) countServedKeyspaces() (count int) {
+	for _, keyspace := range o.Cluster.Keyspaces {
+		if node := o.Cluster.GetNode(o.NodeID); node != nil && keyspace.IsServedAt(node.Site) {
+			count++
+		}
 	}
+	return count
+}
+
+func (o Options) selectShard(shard topology.Shard) Options {
+	o.Shard = shard
+	o.DigestInterval *= time.Duration(shard.Count)
+	switch {
+	case shard.Keyspace != topology.GlobalKeyspace:
+		o.Logger = o.Logger.With("keyspace", o.Cluster.GetKeyspace(shard.Keyspace).Name)
+		o.ReportSettingsVerified = nil // The keyspace's voters may have missed a change.
+	case shard.Count > 1:
+		o.Logger = o.Logger.With("shard", shard.Index)
+	default:
+		return o
+	}
+	o.Random = rand.New(rand.NewPCG(o.Random.Uint64(), o.Random.Uint64()))
 	return o
 }
 
-// GetEngine returns the engine that has the range.
-func (s EngineSet) GetEngine(rangeID topology.RangeID) *Engine {
-	return s[rangeID.GetShardIndex(len(s))]
+// LocateEngine returns the index of the engine that has the range.
+func (s EngineSet) LocateEngine(rangeID topology.RangeID) int {
+	if len(s) == 1 {
+		return 0
+	}
+	global := &s[0].options.Shard
+	if rangeID < global.EndRange {
+		return rangeID.GetShardIndex(global.Count)
+	}
+	return global.Count - 1 + int(rangeID/global.EndRange)
 }
+
+// SelectKeyspace returns the engines of one keyspace. The methods that take a range need the whole set.
+func (s EngineSet) SelectKeyspace(id topology.KeyspaceID) EngineSet {
+	shardCount := max(s[0].options.Shard.Count, 1)
+	if id == topology.GlobalKeyspace {
+		return s[:shardCount]
+	}
+	return s[shardCount-1+int(id):][:1]
+}
+
+// GetEngine returns the engine that has the range.
+func (s EngineSet) GetEngine(rangeID topology.RangeID) *Engine { return s[s.LocateEngine(rangeID)] }
 
 // locateRequest returns the range of the request's keys, which is the same in every configuration. It is safe for concurrent use.
 func (e *Engine) locateRequest(request *command.Request) topology.RangeID {

@@ -22,7 +22,7 @@ type maintenanceState struct {
 func (e *Engine) runMaintenance() {
 	// The next node of the site links all nodes into one graph, along which configurations spread.
 	nodes := e.cluster.GetSiteNodes(e.site)
-	if index := slices.Index(nodes, e.self.id); len(nodes) > 1 || index < 0 && len(nodes) > 0 {
+	if index := slices.Index(nodes, e.self.id); !e.isOutsideKeyspace() && (len(nodes) > 1 || index < 0 && len(nodes) > 0) {
 		e.watchPeer(nodes[(index+1)%len(nodes)])
 	}
 	// A node whose disk was restored may know only voters that are gone. Any other node can tell it of the current ones.

@@ -110,6 +110,10 @@ func (e *Engine) Submit(request *command.Request, done func(reply []byte, isLoca
 
 // SubmitQueued is Submit for a request that has already used queueDelay of its time.
 func (e *Engine) SubmitQueued(request *command.Request, queueDelay time.Duration, done func(reply []byte, isLocal bool)) {
+	if err := e.checkResidency(request); err != nil {
+		done(command.AppendError(nil, err), false)
+		return
+	}
 	e.readClock()
 	e.startOperation(request, message.FromClient, min(clientTimeout-queueDelay, e.getClientTimeout(request)), func(reply []byte, result message.Outcome) {
 		e.countOutcome(request.IsReadOnly, result)

@@ -83,7 +83,11 @@ func (r *replica) isLeaving() bool { return !r.isPlaced && r.voter == nil }
 // configuration. A holder that is no longer needed keeps acknowledging until it has left the roster.
 func (r *replica) reconcileSubscriptions() {
 	e := r.engine
-	r.updateVoterRole()
+	if e.isExpelled() {
+		r.dropExpelledRoles()
+	} else {
+		r.updateVoterRole()
+	}
 	if r.isVoting() && !slices.Contains(r.voter.appliedVoters, e.self.id) {
 		r.updateSiteLease() // Until its addition, the lease depends on the voter set of the copy.
 	}

@@ -206,7 +206,7 @@ func (e *Engine) contactAbsentHolders() {
 	e.nextHolderContactAt = e.clock.now.Add(e.timing.GetMaxCandidacy() / 8)
 	for _, site := range e.cluster.Sites {
 		for _, interval := range e.cluster.HolderIntervals[site.Name] {
-			if !slices.Contains(e.cluster.GetVoters(interval.FirstRange), e.self.id) {
+			if !slices.Contains(e.cluster.GetVoters(e.options.Shard.StartRange+interval.FirstRange), e.self.id) {
 				continue
 			}
 			for _, id := range interval.Nodes {

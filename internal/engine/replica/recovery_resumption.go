@@ -124,8 +124,8 @@ func (r *replica) acceptFence(fence forcedrecovery.Fence) {
 func (e *Engine) StopVoters(fences []forcedrecovery.Fence, done func()) {
 	e.readClock()
 	for _, fence := range fences {
-		if e.replicas[fence.Range].Load() != nil {
-			e.getReplica(fence.Range).acceptFence(fence)
+		if r := e.findReplica(fence.Range); r != nil {
+			r.acceptFence(fence)
 		}
 	}
 	e.queueLogUpdate(nil, done)
@@ -136,7 +136,7 @@ func (e *Engine) StopVoters(fences []forcedrecovery.Fence, done func()) {
 func (e *Engine) ResumeRanges(resumptions []forcedrecovery.Resumption) {
 	e.readClock()
 	for _, order := range resumptions {
-		if int(order.Range) < len(e.replicas) && e.options.Shard.HasRange(order.Range) {
+		if e.options.Shard.HasRange(order.Range) {
 			r := e.getReplica(order.Range)
 			r.epochs.resumption = &resumption{order, e.clock.now}
 			r.scheduleTick()

@@ -11,14 +11,15 @@ import (
 
 // SetCluster adopts a configuration if it is newer. It then spreads to the other nodes along the lease streams.
 func (e *Engine) SetCluster(cluster *topology.Cluster) {
-	if !cluster.IsNewerThan(e.cluster) || cluster.RangeCount != e.cluster.RangeCount {
+	if !cluster.IsNewerThan(e.cluster) || cluster.RangeCount != e.cluster.RangeCount || !cluster.HasSameKeyspaces(e.cluster) {
 		return
 	}
 	if cluster.Version <= e.cluster.Version {
 		e.options.Logger.Warn("replacing a configuration that a rollback of the membership lost", "lost_version", e.cluster.Version, "version", cluster.Version)
 	}
-	e.cluster = cluster.RaiseClusterVersion(e.cluster.ClusterVersion)
-	e.options.Host.SaveCluster(e.cluster)
+	cluster = cluster.RaiseClusterVersion(e.cluster.ClusterVersion)
+	e.selectKeyspace(cluster)
+	e.options.Host.SaveCluster(cluster)
 	e.applyPlacement()
 }
 

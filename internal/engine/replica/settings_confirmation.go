@@ -19,8 +19,22 @@ type confirmationState struct {
 	quorum       quorumState
 }
 
-// GetConfirmation returns the best state of any engine, because each passes its settings to the Host before it uses them.
+// GetConfirmation returns the state for the keys of GlobalKeyspace, and for everything but keys.
 func (s EngineSet) GetConfirmation() settingssync.Confirmation {
+	return s.SelectKeyspace(topology.GlobalKeyspace).findBestConfirmation()
+}
+
+// GetKeyspaceConfirmation returns the state for the keys of a keyspace, for which its own voters suffice.
+func (s EngineSet) GetKeyspaceConfirmation(id topology.KeyspaceID) settingssync.Confirmation {
+	result := s.GetConfirmation()
+	if result == settingssync.Confirmed || id == topology.GlobalKeyspace {
+		return result
+	}
+	return max(result, s.SelectKeyspace(id).findBestConfirmation())
+}
+
+// findBestConfirmation accepts any engine, because each passes its settings to the Host before it uses them.
+func (s EngineSet) findBestConfirmation() settingssync.Confirmation {
 	now, result := s[0].options.Clock.ReadFast().Elapsed, settingssync.Unconfirmed
 	for _, e := range s {
 		if result = max(result, e.confirmation.tracker.GetConfirmation(now)); result == settingssync.Confirmed {
@@ -73,8 +87,8 @@ func (e *Engine) findRangeConfirmation() (confirmedAt clock.Instant, isReachable
 
 // chooseConfirmingVoters finds the range whose voters have confirmed last, so that no range depends on another.
 func (e *Engine) chooseConfirmingVoters() (confirmedAt clock.Instant, isPending bool) {
-	if !slices.ContainsFunc(e.replicaList, func(r *replica) bool { return r.isPlaced }) { // Without a range the engine has no stream to a voter.
-		e.confirmation.voters = e.cluster.GetVoters(topology.RangeID(int(e.self.id) % len(e.replicas)))
+	if !e.isOutsideKeyspace() && !slices.ContainsFunc(e.replicaList, func(r *replica) bool { return r.isPlaced }) { // Without a range the engine has no stream to a voter.
+		e.confirmation.voters = e.cluster.GetVoters(e.options.Shard.StartRange + topology.RangeID(int(e.self.id)%e.cluster.RangeCount))
 		for _, id := range e.confirmation.voters {
 			e.watchPeer(id)
 		}

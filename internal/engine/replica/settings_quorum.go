@@ -35,8 +35,9 @@ type attestation struct {
 	latestAt clock.Instant
 }
 
+// needsSettingsQuorum is false in a regional keyspace, which serves while the rest of the cluster is unreachable.
 func (e *Engine) needsSettingsQuorum() bool {
-	return !e.options.HasNoUsers && e.cluster.SupportsSettingsQuorums()
+	return !e.options.HasNoUsers && e.GetKeyspace() == topology.GlobalKeyspace && e.cluster.SupportsSettingsQuorums()
 }
 
 func (e *Engine) getRecordVoters() []topology.NodeID {

@@ -15,7 +15,7 @@ func (e *Engine) DiscardOutdatedCopies(rangeIDs []topology.RangeID) (discardedCo
 	e.readClock()
 	e.submitUpdates()
 	for _, rangeID := range rangeIDs {
-		if r := e.replicas[rangeID].Load(); r != nil && r.canDiscardCopy() {
+		if r := e.findReplica(rangeID); r != nil && r.canDiscardCopy() {
 			r.discardState()
 			r.discardUpdate.Store(new(r.buildClearUpdate()))
 			r.discardedBatchNumber.Store(e.stateWriter.batchNumber)

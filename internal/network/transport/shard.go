@@ -6,6 +6,9 @@ import "github.com/leasekv/leasekv/internal/cluster/topology"
 // has such a kind.
 const firstShardTag = 0xc0
 
+// keyspaceTagBase plus the ID is the first byte of each payload of a regional keyspace.
+const keyspaceTagBase = firstShardTag + topology.MaxShardCount
+
 // shardNetwork carries the messages of one shard on the node's connections.
 type shardNetwork struct {
 	transport  *Transport
@@ -15,6 +18,9 @@ type shardNetwork struct {
 
 // GetShardNetwork returns the network of one shard. The receiver's Handler must call RemoveShardTag.
 func (t *Transport) GetShardNetwork(shard topology.Shard) Network {
+	if shard.Keyspace != topology.GlobalKeyspace {
+		return &shardNetwork{t, []byte{keyspaceTagBase + byte(shard.Keyspace)}, 1}
+	}
 	if shard.Count <= 1 {
 		return t
 	}
@@ -31,9 +37,12 @@ func (n *shardNetwork) GetQueuedBytes(peer topology.NodeID, channel Channel) int
 	return n.transport.GetQueuedBytes(peer, channel) / n.shardCount
 }
 
-// RemoveShardTag returns the shard that a payload is for, and the message. isTagged is false for a payload that its
-// sender queued before it had adopted the cluster's shard count.
+// RemoveShardTag returns the index in Cluster.ListShards(shardCount) of the shard that a payload is for, and the message. isTagged is
+// false for a payload that its sender queued before it had adopted the cluster's shard count. The caller checks that it has the keyspace.
 func RemoveShardTag(payload []byte, shardCount int) (shardIndex int, message []byte, isTagged bool) {
+	if len(payload) > 0 && payload[0] > keyspaceTagBase {
+		return shardCount - 1 + int(payload[0]-keyspaceTagBase), payload[1:], true
+	}
 	if shardCount == 1 {
 		return 0, payload, true
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
@@ -53,7 +54,7 @@ func (c *connection) authenticate(name, password []byte) error {
 	user := c.server.options.Users.Authenticate(string(name), string(password))
 	var refusal error = errWrongPassword
 	if user == nil { // The password may be newer than the users of a node that has just started, or is partitioned.
-		if err := c.awaitCurrentUsers(); err != nil {
+		if err := c.awaitCurrentUsers(topology.GlobalKeyspace); err != nil {
 			refusal = err
 		}
 		user = c.server.options.Users.Authenticate(string(name), string(password))
@@ -100,7 +101,7 @@ func (c *connection) newCommandPermissionError(name string) error {
 // authorizeCommand uses the user's current permissions. It does not allocate unless it refuses.
 func (c *connection) authorizeCommand(spec *command.Spec, arguments [][]byte) error {
 	if c.user != nil && (spec.FirstKey != 0 || c.disclosesKeys(spec) || isAdministrativeAction(spec, arguments)) {
-		if err := c.awaitCurrentUsers(); err != nil {
+		if err := c.awaitCurrentUsers(c.locateKeyspace(spec, arguments)); err != nil {
 			return err
 		}
 	}
@@ -123,11 +124,29 @@ func isAdministrativeAction(spec *command.Spec, arguments [][]byte) bool {
 		spec.Name == "slowlog" && command.NormalizeOption(arguments[1]) == "RESET")
 }
 
+// locateKeyspace returns the keyspace that has every key of the command, and otherwise topology.GlobalKeyspace.
+func (c *connection) locateKeyspace(spec *command.Spec, arguments [][]byte) topology.KeyspaceID {
+	cluster := c.server.backend.GetCluster()
+	if len(cluster.Keyspaces) == 0 {
+		return topology.GlobalKeyspace
+	}
+	first, end := spec.GetKeyBounds(arguments)
+	id := topology.GlobalKeyspace
+	for index := first; index < min(end, len(arguments)); index += spec.KeyStep {
+		next := cluster.LocateKeyspace(arguments[index])
+		if index > first && next != id {
+			return topology.GlobalKeyspace
+		}
+		id = next
+	}
+	return id
+}
+
 // awaitCurrentUsers counts from the arrival of the command, so that the waits of a pipeline do not add up.
-func (c *connection) awaitCurrentUsers() error {
-	if check := c.server.options.CheckUsersConfirmed; check != nil && check(time.Time{}) != nil {
+func (c *connection) awaitCurrentUsers(keyspace topology.KeyspaceID) error {
+	if check := c.server.options.CheckUsersConfirmed; check != nil && check(keyspace, time.Time{}) != nil {
 		c.prepareWait()
-		err := check(c.getWriteStartTime().Add(maxConfirmationWait))
+		err := check(keyspace, c.getWriteStartTime().Add(maxConfirmationWait))
 		c.confirmationWaitEndedAt = time.Now()
 		return err
 	}

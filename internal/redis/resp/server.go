@@ -115,7 +115,7 @@ type Options struct {
 	// AreSettingsConfirmed, unless it is nil, reports whether the Backend's cluster version is current. It does not block.
 	AreSettingsConfirmed func() bool
 	// CheckUsersConfirmed, unless it is nil, precedes the permission check of each command on keys. It may block until deadline.
-	CheckUsersConfirmed func(deadline time.Time) error
+	CheckUsersConfirmed func(keyspace topology.KeyspaceID, deadline time.Time) error
 	// SLOWLOG has the commands that took at least these times, which default to 5 ms and 1 s.
 	SlowReadThreshold, SlowWriteThreshold time.Duration
 }

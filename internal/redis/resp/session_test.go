@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
@@ -88,7 +89,7 @@ func TestOpenConnectionLosesEveryPermissionWithItsUser(t *testing.T) {
 	users, err := security.NewUsers(buildEntries("app", "*"))
 	require.NoError(t, err)
 	var isUnconfirmed atomic.Bool
-	site := startSite(t, Options{Users: users, CheckUsersConfirmed: func(time.Time) error {
+	site := startSite(t, Options{Users: users, CheckUsersConfirmed: func(topology.KeyspaceID, time.Time) error {
 		if isUnconfirmed.Load() {
 			return command.Error("LOADING cause")
 		}
@@ -149,7 +150,7 @@ func TestWaitForUsersCountsTowardCommandsThatArriveMeanwhile(t *testing.T) {
 	})
 	require.NoError(t, err)
 	deadlines := make(chan time.Time)
-	client := startSite(t, Options{Users: users, CheckUsersConfirmed: func(deadline time.Time) error {
+	client := startSite(t, Options{Users: users, CheckUsersConfirmed: func(_ topology.KeyspaceID, deadline time.Time) error {
 		if !deadline.IsZero() {
 			deadlines <- deadline
 			time.Sleep(2 * maxWakeDelay)
@@ -170,7 +171,7 @@ func TestWaitForUsersCountsTowardTheTimeoutOfReads(t *testing.T) {
 	const waitTime = time.Second
 	waitStarted, inputSent := make(chan struct{}), make(chan struct{})
 	var isConfirmed atomic.Bool
-	site := startSite(t, Options{Users: createWriter(t), AnswerTimeout: testTimeout, CheckUsersConfirmed: func(deadline time.Time) error {
+	site := startSite(t, Options{Users: createWriter(t), AnswerTimeout: testTimeout, CheckUsersConfirmed: func(_ topology.KeyspaceID, deadline time.Time) error {
 		if !deadline.IsZero() {
 			close(waitStarted)
 			<-inputSent
@@ -207,7 +208,7 @@ func TestUnconfirmedNodeLetsAdminDiagnoseButNotAct(t *testing.T) {
 		{Name: "former", Role: security.RoleAdmin, PasswordHashes: []security.PasswordHash{security.HashPassword("secret")}},
 	})
 	require.NoError(t, err)
-	site := startSite(t, Options{Users: users, CheckUsersConfirmed: func(time.Time) error { return command.Error("CLUSTERDOWN cause") }})
+	site := startSite(t, Options{Users: users, CheckUsersConfirmed: func(topology.KeyspaceID, time.Time) error { return command.Error("CLUSTERDOWN cause") }})
 	site.dialClusterPort(t, 0).runScript(`AUTH former secret => +OK
 		CLIENT kill USER app => -CLUSTERDOWN cause
 		SLOWLOG RESET => -CLUSTERDOWN cause
@@ -219,7 +220,7 @@ func TestLoadingNodeCallsNoPasswordWrong(t *testing.T) {
 	users, err := security.NewUsers([]security.UserEntry{newUserEntry("operator", security.RoleAdmin)})
 	require.NoError(t, err)
 	for state, expected := range map[command.Error]string{"LOADING cause": "-LOADING cause", "CLUSTERDOWN cause": "-CLUSTERDOWN cause"} {
-		site := startSite(t, Options{Users: users, CheckUsersConfirmed: func(time.Time) error { return state }})
+		site := startSite(t, Options{Users: users, CheckUsersConfirmed: func(topology.KeyspaceID, time.Time) error { return state }})
 		site.dialClusterPort(t, 0).runScript("AUTH added secret => " + expected + "\nHELLO 3 AUTH added secret => " + expected + "\nGET card => -NOAUTH...")
 		require.EqualValues(t, 2, site.servers[0].GetStatistics().FailedLoginCount)
 	}

@@ -32,8 +32,8 @@ func convertToSimulationTime(t changestream.Time) time.Duration {
 }
 
 func (s *simulation) startChangeReaders() {
-	for rangeID := range topology.RangeID(min(s.rangeCount, s.slotCount)) {
-		reader := &changeReader{simulation: s, Progress: changestream.Progress{Range: rangeID}, needsSnapshot: true}
+	for _, target := range s.slots[:min(s.rangeCount, s.slotCount)] {
+		reader := &changeReader{simulation: s, Progress: changestream.Progress{Range: target.rangeID}, needsSnapshot: true}
 		s.changeReaders = append(s.changeReaders, reader)
 		reader.runStep()
 	}
@@ -87,7 +87,7 @@ func newChangeFollower(source *process, cursor changestream.Progress) *changeser
 func (r *changeReader) listKeys() (keys []*keyHistory) {
 	for _, target := range r.slots {
 		for index := range target.keys {
-			if target.id.GetRange(r.rangeCount) == r.Range && !r.isHistoryIgnored {
+			if target.rangeID == r.Range && !r.isHistoryIgnored {
 				keys = append(keys, &target.keys[index])
 			}
 		}

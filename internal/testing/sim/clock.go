@@ -121,7 +121,7 @@ func (s *simulation) restoreClockMajority() {
 		return s.getNode(id).isRetired || s.getNode(id).sourceError != sourceError{}
 	}
 	hasMajority := true
-	for rangeID := range topology.RangeID(s.rangeCount) {
+	for rangeID := range topology.RangeID(s.cluster.CountAllRanges()) {
 		voters := s.cluster.GetVoters(rangeID)
 		hasMajority = hasMajority && 2*len(slices.DeleteFunc(slices.Clone(voters), isFaulty)) > len(voters)
 	}

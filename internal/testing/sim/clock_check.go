@@ -23,7 +23,7 @@ func (s *simulation) checkExpiryTime(p *process, target *slot, now clock.Interva
 	if !s.hasWrongClocks && (lag < 0 || now.Latest < trueTime) {
 		s.failf("early-expiry", "node %d evaluates deadlines between %v and %v after the true time", p.node.id, -lag, time.Duration(now.Latest-trueTime))
 	}
-	if now == clock.Unbounded && !slices.Contains(p.cluster.GetHolders(p.node.site, target.id.GetRange(s.rangeCount)), p.node.id) {
+	if now == clock.Unbounded && !slices.Contains(p.cluster.GetHolders(p.node.site, target.rangeID), p.node.id) {
 		return
 	}
 	index := int(s.now / uncertaintyStep)

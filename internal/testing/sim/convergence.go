@@ -51,14 +51,14 @@ func (s *simulation) checkConvergence() {
 }
 
 func (s *simulation) readStoredCounter(target *slot) int64 {
-	rangeID := target.id.GetRange(s.rangeCount)
+	rangeID := target.rangeID
 	record, _, err := s.getNode(s.cluster.GetVoters(rangeID)[0]).disk.store.Get(rangeID, target.keys[counterKey].name, nil)
 	s.requireNoError(err)
 	return s.parseValue(record)
 }
 
 func (s *simulation) findDifferentCopies() string {
-	for rangeID := range topology.RangeID(s.rangeCount) {
+	for rangeID := range topology.RangeID(s.cluster.CountAllRanges()) {
 		var expected map[string]string
 		for _, site := range s.cluster.Sites {
 			for _, id := range s.cluster.GetHolders(site.Name, rangeID) {

@@ -63,6 +63,7 @@ func (l interruptibleLog) Append(updates []storage.LogUpdate) error {
 	s := l.process.simulation
 	for _, update := range updates {
 		for _, logged := range update.Entries {
+			s.checkDiskResidency(l.process.node, update.Range)
 			id, hash := entryID{update.Range, logged.Position}, xxh3.Hash(logged.Data)
 			s.addToFingerprint(nil, uint64(l.process.node.id), uint64(update.Range), logged.Index, hash)
 			if known, isKnown := s.entryHashes[id]; isKnown && known != hash {
@@ -111,6 +112,7 @@ func (o observedStore) Apply(updates []storage.Update) error {
 			update.Writes, o.process.node.disk.hasReceivedChunk = slices.DeleteFunc(slices.Clone(update.Writes), isPadding), true
 		}
 		for _, write := range update.Writes {
+			s.checkDiskResidency(o.process.node, update.Range)
 			s.addToFingerprint(write.Key, uint64(o.process.node.id), write.Version)
 		}
 		if update.Clear {

@@ -15,7 +15,7 @@ import (
 // failLeaders lets two or three consecutive leaders of one range append entries that no follower receives, so that the
 // voters' logs conflict. It returns them in order.
 func (s *simulation) failLeaders(written *slot) (leaders []*node) {
-	rangeID, isActive := written.id.GetRange(s.rangeCount), true
+	rangeID, isActive := written.rangeID, true
 	var sender *node
 	s.addLinkFault(3*s.leasePeriod, linkFault{isLost: func(from, _ *node, channel transport.Channel, payload []byte) bool {
 		isLost := isActive && channel == transport.RaftChannel && s.hasRecord(payload, rangeID, isAppend)
@@ -63,7 +63,7 @@ func isAppend(d *message.Decoder) bool {
 func isLeaderlessReport(d *message.Decoder) bool { return d.Kind == message.LeaderlessKind }
 
 func (s *simulation) hasRecord(payload []byte, rangeID topology.RangeID, isMatch func(*message.Decoder) bool) bool {
-	d := message.NewDecoder(payload, s.rangeCount)
+	d := message.NewDecoder(payload, s.cluster.CountAllRanges())
 	for d.ReadNext() {
 		if d.Range == rangeID && isMatch(&d) {
 			return true
@@ -79,7 +79,7 @@ func (s *simulation) rebootDuringElection(target *node, _ time.Duration) {
 	// The roles go to the failed leaders first, whose logs differ most.
 	nodes := s.failLeaders(written)
 	slices.Reverse(nodes)
-	rangeID := written.id.GetRange(s.rangeCount)
+	rangeID := written.rangeID
 	voters := s.cluster.GetVoters(rangeID)
 	for _, index := range s.random.Perm(len(voters)) {
 		nodes = append(nodes, s.getNode(voters[index]))

@@ -15,6 +15,7 @@ type faultState struct {
 	lossState
 	operatorState
 	standbyState
+	keyspaceState
 	leasePeriodState
 }
 
@@ -130,7 +131,7 @@ var faultKinds = []faultKind{
 
 // injectFaults runs the fault phase.
 func (s *simulation) injectFaults() {
-	s.faultKinds = slices.DeleteFunc(append(slices.Clone(faultKinds), silentVoterFault), func(kind faultKind) bool { return !slices.Contains(s.faultNames, kind.name) })
+	s.faultKinds = slices.DeleteFunc(append(slices.Clone(faultKinds), silentVoterFault, keyspaceChangeFault), func(kind faultKind) bool { return !slices.Contains(s.faultNames, kind.name) })
 	if s.hasFullDisks {
 		s.scheduleFullDisks()
 	}

@@ -31,6 +31,9 @@ func (s *simulation) checkLiveness() {
 	}
 	s.checkWrites()
 	s.waitForChangeReaders()
+	if s.hasKeyspace() {
+		s.waitUntil("residency", s.getConvergenceTimeout(), s.findForeignCopy)
+	}
 	if s.digestInterval == 0 {
 		s.waitUntil("not-idle", s.getConvergenceTimeout(), s.findActivity)
 	} else if !hasMinorityDown {
@@ -42,7 +45,11 @@ func (s *simulation) checkLiveness() {
 func (s *simulation) retireMinority() {
 	sites := slices.Clone(s.cluster.VoterIntervals[0].Sites)
 	s.random.Shuffle(len(sites), reflect.Swapper(sites))
-	for _, site := range sites[:(len(sites)-1)/2] {
+	sites = sites[:(len(sites)-1)/2]
+	for s.hasKeyspace() && 2*len(slices.DeleteFunc(slices.Clone(sites), func(name string) bool { return !s.isKeyspaceVoterSite(name) })) >= s.keyspaceVoterCount {
+		sites = sites[1:]
+	}
+	for _, site := range sites {
 		for _, id := range s.cluster.GetSiteNodes(site) {
 			s.retireNode(id)
 		}
@@ -82,7 +89,7 @@ func (s *simulation) findServingProblem(n *node) string {
 		return fmt.Sprintf("is not ready: %+v", status)
 	}
 	for _, target := range s.slots {
-		isHolder := slices.Contains(s.cluster.GetHolders(n.site, target.id.GetRange(s.rangeCount)), n.id)
+		isHolder := slices.Contains(s.cluster.GetHolders(n.site, target.rangeID), n.id)
 		if isHolder && !s.canReadLocally(p, target) {
 			return fmt.Sprintf("cannot read slot %d locally", target.id)
 		}
@@ -108,7 +115,7 @@ func (s *simulation) waitForCommands() {
 			for _, n := range s.selectNodes(func(*node) bool { return true }) {
 				for _, target := range s.slots {
 					last := attempts[source{n, target}]
-					if last != nil && last.outcome == succeeded {
+					if last != nil && last.outcome == succeeded || !s.isServedAt(n, target) {
 						continue
 					}
 					problem = fmt.Sprintf("node %d completes no command on slot %d; the last attempt is %v", n.id, target.id, last)

@@ -22,7 +22,7 @@ func (s *simulation) createCluster() {
 		}
 	}
 	s.configureCluster(sites, nodes)
-	s.minVoterCount, s.settledVersion = s.voterSiteCount, s.cluster.Version
+	s.minVoterCount, s.settledVersion = countMinVoters(s.cluster), s.cluster.Version
 	pendingCount := len(s.nodes)
 	for _, p := range s.listProcesses() {
 		p.callEngine(localSource, func() { p.engine.Bootstrap(func() { pendingCount-- }) })
@@ -52,7 +52,7 @@ func (s *simulation) configureCluster(sites []topology.Site, nodes []topology.No
 	topology.EndObsoleteReplacements(sites)
 	next, err := topology.NewCluster(s.rangeCount, s.copiesPerSite, sites, nodes)
 	s.requireNoError(err)
-	if s.cluster != nil {
+	if next = s.addKeyspace(next); s.cluster != nil {
 		next.Version, next.Timestamp, next.LastNodeID = s.cluster.Version+1, s.cluster.Timestamp, s.cluster.GetNextNodeID()-1
 	}
 	next, err = topology.Decode(next.Encode()) // The digest covers LastNodeID.
@@ -68,7 +68,8 @@ func (s *simulation) adoptCluster(next *topology.Cluster) {
 	s.tracef("configuration %d has sites %v and nodes %v", next.Version, next.Sites, next.Nodes)
 	s.cluster = next
 	s.configureClocks()
-	s.minVoterCount = min(s.minVoterCount, len(next.GetVoters(0)))
+	s.recordResidentSites()
+	s.minVoterCount = min(s.minVoterCount, countMinVoters(next))
 	for _, n := range s.nodes {
 		if n.disk.store == nil {
 			n.disk = newDisk(next)
@@ -136,7 +137,7 @@ func (s *simulation) changeMembership() {
 		nodes = append(nodes, s.createNode(name))
 	case choice == 1 && len(siteNodes) == 1:
 		nodes = append(nodes, s.createNode(site.Name))
-	case choice == 2 && !site.IsVoter && isSettled:
+	case choice == 2 && !site.IsVoter && !s.isKeyspaceVoterSite(site.Name) && isSettled:
 		if removed = siteNodes[s.random.IntN(len(siteNodes)):]; len(removed) == len(siteNodes) {
 			name := site.Name
 			sites = slices.DeleteFunc(sites, func(other topology.Site) bool { return other.Name == name })

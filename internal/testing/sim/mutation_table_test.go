@@ -26,6 +26,10 @@ var mutations = []mutation{
 	{"exclusion-for-one-long-path", "engine/replica/health_exclusion.go", "&& roundTrips.shortest > maxRoundTrip*3/4", ""},
 	{"exclusion-stays-ready", "engine/replica/status.go", "!result.IsExcluded &&", ""},
 
+	{"keyspace-feeds-other-sites", "engine/replica/keyspace.go", "channel == transport.LeaseChannel ||", "true ||"},
+	{"keyspace-is-served-everywhere", "engine/replica/origin_operation.go", "e.checkResidency(request); err != nil", "e.checkResidency(request); false"},
+	{"keyspace-confirms-global-users", "engine/replica/settings_confirmation.go", "s.SelectKeyspace(topology.GlobalKeyspace).findBestConfirmation()", "s.findBestConfirmation()"},
+
 	{"users-confirmed-by-any-range", "engine/replica/settings_quorum.go", "min(rangeConfirmedAt, e.findNodeMajorityConfirmation())", "rangeConfirmedAt"},
 	{"users-confirmed-by-half-of-the-nodes", "engine/replica/settings_quorum.go", "settings.GetNodeQuorumSize(len(instants))", "settings.GetNodeQuorumSize(len(instants)-1)"},
 	{"users-need-the-record-voters", "engine/replica/settings_quorum.go", "if !e.confirmation.quorum.isSeeking {", "if true {"},

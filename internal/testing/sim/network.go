@@ -88,6 +88,7 @@ func (p *process) sendToShard(shardIndex int, peer topology.NodeID, channel tran
 		return
 	}
 	from, to := p.node, s.getNode(peer)
+	p.checkMessageResidency(shardIndex, to, payload)
 	from.sentMessageCount++
 	p.chargeBytes(len(payload))
 	to.receivedMessageCount++

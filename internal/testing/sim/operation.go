@@ -192,7 +192,8 @@ func (o *operation) buildRequest() (*command.Request, error) {
 // classifyReply leaves the check of any other reply to the model.
 func classifyReply(reply string) outcome {
 	switch class := protocol.ClassifyReply([]byte(reply)); {
-	case class.IsTransient(), class == protocol.OutOfMemory, strings.HasPrefix(reply, "*-1"), strings.HasPrefix(reply, "-ERR the command needs "):
+	case class.IsTransient(), class == protocol.OutOfMemory, strings.HasPrefix(reply, "*-1"), strings.HasPrefix(reply, "-ERR the command needs "),
+		strings.HasPrefix(reply, "-WRONGSITE "):
 		return refused
 	case class == protocol.Uncertain:
 		return uncertain

@@ -92,7 +92,7 @@ func (s *simulation) probeKey(p *process, target *slot, keyIndex int) (isLocal b
 	if keyIndex == 0 {
 		s.checkExpiryTime(p, target, now)
 		// A local read widens the quorum estimate, and so can miss a dispute that the engine sees.
-		s.checkExpiryTime(p, target, p.engine.GetEngine(target.id.GetRange(s.rangeCount)).ReadWallTime())
+		s.checkExpiryTime(p, target, p.engine.GetEngine(target.rangeID).ReadWallTime())
 	}
 	if !isLocal || s.isHistoryIgnored {
 		return isLocal
@@ -114,7 +114,7 @@ func (s *simulation) probeKey(p *process, target *slot, keyIndex int) (isLocal b
 // a correct clock never deletes that key, so an unused key of the slot then stands in for it.
 func (s *simulation) canReadLocally(p *process, target *slot) bool {
 	counter := &target.keys[counterKey]
-	record, _, err := p.node.disk.store.Get(target.id.GetRange(s.rangeCount), counter.name, nil)
+	record, _, err := p.node.disk.store.Get(target.rangeID, counter.name, nil)
 	if s.requireNoError(err); record.ExpiresAt == 0 || !s.hasWrongClocks && !s.hasWrongSources {
 		return s.probeKey(p, target, counterKey)
 	}

@@ -62,6 +62,8 @@ type process struct {
 	log        storage.GroupLog
 	cluster    *topology.Cluster
 	changes    *changelog.Log
+	// pendingNotificationCount is the number of configurations and settings that only some of the engines have.
+	pendingNotificationCount int
 
 	startedAt   time.Duration
 	clockOrigin time.Duration
@@ -112,7 +114,7 @@ func (s *simulation) startNode(n *node) {
 	s.tracef("node %d starts with configuration %d", n.id, n.disk.cluster.Version)
 	p := &process{
 		simulation: s, node: n, cluster: n.disk.cluster, startedAt: s.now, keptLogShare: 1,
-		clockOrigin: s.drawLogDuration(time.Millisecond, time.Hour), changes: changelog.NewLog(s.rangeCount, make([]byte, changeHistoryBytes), nil),
+		clockOrigin: s.drawLogDuration(time.Millisecond, time.Hour), changes: changelog.NewLog(s.cluster.CountAllRanges(), make([]byte, changeHistoryBytes), nil),
 	}
 	handler := slog.DiscardHandler
 	if s.trace != nil {
@@ -127,7 +129,9 @@ func (s *simulation) startNode(n *node) {
 		Clock: p, Random: rand.New(&processRandom{rand.NewPCG(s.random.Uint64(), 0), s.hasEqualNonces}),
 		DiskLedger: &n.diskLedger, Host: p, PolicyOverride: p.overridePolicy, Logger: slog.New(probingHandler{handler, p}),
 		Changes: p.changes, Store: observedStore{n.disk.store, p}, Log: &p.log, IsLogRolledBack: n.disk.isRolledBack, IsLogCopied: n.disk.isCopy, Settings: n.disk.settings,
-	}, max(s.shardCount, 1), func(options *replica.Options) { options.Network = shardNetwork{p, options.Shard.Index} })
+	}, max(s.shardCount, 1), func(options *replica.Options) {
+		options.Network = shardNetwork{p, slices.Index(p.cluster.ListShards(max(s.shardCount, 1)), options.Shard)}
+	})
 	p.engine, n.disk.isRolledBack, n.disk.isCopy = &engineSet{engines, p.cluster}, false, false
 	s.requireNoError(err)
 	p.setTimer(s.drawDuration(0, time.Millisecond))
@@ -177,7 +181,7 @@ func (s *simulation) crashNode(n *node) {
 	unsyncedCount := n.disk.store.GetUnsyncedCount()
 	n.disk.store.Crash(drawElement(s.random, 0, unsyncedCount, s.random.IntN(unsyncedCount+1)))
 	n.disk.log.Reopen(true)
-	for rangeID := range topology.RangeID(s.rangeCount) {
+	for rangeID := range topology.RangeID(s.cluster.CountAllRanges()) {
 		s.checkUsableCopies(rangeID)
 	}
 	s.abandonCommands(p)

@@ -174,7 +174,7 @@ func (s *simulation) updateLossState() {
 		}
 	}
 	if s.findMembershipProblem() == "" {
-		s.isReplacingVoter, s.settledVersion, s.minVoterCount = false, s.cluster.Version, len(s.cluster.GetVoters(0))
+		s.isReplacingVoter, s.settledVersion, s.minVoterCount = false, s.cluster.Version, countMinVoters(s.cluster)
 		if !s.hasLostWrites && !s.hasOperatorActed && len(s.selectNodes(func(n *node) bool { return n.isRecovering })) == 0 {
 			s.isOperatorOnCall = false
 		}

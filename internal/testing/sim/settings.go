@@ -45,6 +45,7 @@ type settings struct {
 	faultPhase      time.Duration
 	faultNames      []string
 
+	keyspaceSettings
 	standbySettings
 	clockSettings
 	// hasWrongClocks puts any number of wall clocks outside their bound, which only unscheduled writes tolerate.

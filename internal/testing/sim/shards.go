@@ -35,8 +35,11 @@ func (n shardNetwork) Send(peer topology.NodeID, channel transport.Channel, payl
 
 // notifyShards passes what one shard has adopted to the others, after the current call.
 func (p *process) notifyShards(call func()) {
-	if p.simulation.shardCount > 1 {
-		p.simulation.schedule(0, func() { p.postCall(localSource, callqueue.LeasePriority, call) })
+	if s := p.simulation; s.shardCount > 1 || s.hasKeyspace() {
+		p.pendingNotificationCount++
+		s.schedule(0, func() {
+			p.postCall(localSource, callqueue.LeasePriority, func() { call(); p.pendingNotificationCount-- })
+		})
 	}
 }
 

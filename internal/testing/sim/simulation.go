@@ -72,6 +72,7 @@ func (s *simulation) runRandomFaults() {
 	s.startChangeReaders()
 	s.runFor(s.drawDuration(0, 2*s.leasePeriod))
 	s.injectFaults()
+	s.waitForKeyspaceChange()
 	s.checkRolesReturn()
 	if s.isOperatorOnCall {
 		s.checkConvergence()

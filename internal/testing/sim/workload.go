@@ -22,6 +22,7 @@ const (
 // slot is the unit of atomicity, and so of the history check.
 type slot struct {
 	id         topology.Slot
+	rangeID    topology.RangeID
 	keys       [keyCount]keyHistory
 	operations []*operation
 	inFlight   []*operation
@@ -47,12 +48,16 @@ func (s *simulation) createSlots(firstTag int) {
 	s.slots, s.keysByName = nil, map[string]*keyHistory{}
 	for tag := firstTag; len(s.slots) < s.slotCount; tag++ {
 		next := &slot{id: topology.HashSlot(fmt.Append(nil, tag))}
-		if int(next.id.GetRange(s.rangeCount)) != len(s.slots)%s.rangeCount {
+		if next.rangeID = next.id.GetRange(s.rangeCount); int(next.rangeID) != len(s.slots)%s.rangeCount {
 			continue
+		}
+		var prefix string
+		if s.hasKeyspace() && len(s.slots)%2 == 0 {
+			prefix, next.rangeID = keyspacePrefix, next.rangeID+topology.RangeID(s.rangeCount)
 		}
 		for index := range next.keys {
 			key := &next.keys[index]
-			key.name, key.writes = fmt.Appendf(nil, "{%d}%c", tag, 'a'+index), map[uint64]appliedWrite{}
+			key.name, key.writes = fmt.Appendf(nil, "%s{%d}%c", prefix, tag, 'a'+index), map[uint64]appliedWrite{}
 			key.names = [][]byte{key.name}
 			s.keysByName[string(key.name)] = key
 		}

@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	clustersettings "github.com/leasekv/leasekv/internal/cluster/settings"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/engine/settingssync"
+	"github.com/leasekv/leasekv/internal/network/transport"
+)
+
+// TestKeyspaceSeeds runs a twentieth of the seeds of TestSeeds, and at least six, with a regional keyspace.
+func TestKeyspaceSeeds(t *testing.T) {
+	runSeeds(t, max(*seedCount/20, min(*seedCount, 6)), func(seed uint64) {
+		if result := runScript(seed, getTraceOutput(), drawKeyspaceSettings(seed), (*simulation).runRandomFaults); result.Violation != nil {
+			t.Errorf("seed %d: %v\nreplay: go test ./internal/testing/sim -run TestKeyspaceSeeds -first-seed %d -seed-count 1 -trace-events", seed, result.Violation, seed)
+		}
+	})
+}
+
+// measureWriteTime returns the median latency of writes to the slot through nodes in turn.
+func (s *simulation) measureWriteTime(nodes []*node, target *slot) time.Duration {
+	latencies := make([]time.Duration, 21)
+	for index := range latencies {
+		s.runFor(s.drawDuration(0, 50*time.Millisecond))
+		op := s.startCommand(nodes[index%len(nodes)].process, target, step{kind: setStep})
+		if s.runUntil(func() bool { return op.outcome != pending }); op.outcome != succeeded {
+			s.failf("unavailable", "%v did not succeed", op)
+		}
+		latencies[index] = op.returnedAt - op.calledAt
+	}
+	slices.Sort(latencies)
+	return latencies[len(latencies)/2]
+}
+
+// Nodes 3 to 5 are 20 ms apart, and all other round trips take 280 ms. Node 3 votes in both keyspaces.
+func TestRegionalWriteTakesOnlyRegionalRoundTrips(t *testing.T) {
+	t.Parallel()
+	measure := func(keyspace keyspaceSettings) (regional, global time.Duration) {
+		chosen := getScenarioSettings(3, 3)
+		chosen.keyspaceSettings, chosen.slotCount, chosen.clockBound, chosen.visibility.Mode = keyspace, 2, time.Millisecond, replica.ScheduleAll
+		chosen.getLatency = func(from, to int) time.Duration {
+			return chooseValue(min(from, to) >= 2 && max(from, to) <= 4, 10*time.Millisecond, 140*time.Millisecond)
+		}
+		result := runScript(1, getTraceOutput(), chosen, func(s *simulation) {
+			s.waitUntilServing()
+			s.checkWrites() // With forwarding, that opens streams from the other sites.
+			for range 2 {   // The first writes measure the lead.
+				regional, global = s.measureWriteTime(s.nodes[2:5], s.slots[0]), s.measureWriteTime(s.nodes[2:5], s.slots[1])
+				s.waitForCommands()
+			}
+		})
+		require.Nil(t, result.Violation)
+		return regional, global
+	}
+	_, baseline := measure(keyspaceSettings{})
+	for _, allowsForwarding := range []bool{false, true} {
+		regional, global := measure(keyspaceSettings{[]int{2, 3, 4}, 3, allowsForwarding})
+		t.Logf("forwarding %t: regional %v, global %v, without a keyspace %v", allowsForwarding, regional, global, baseline)
+		require.LessOrEqual(t, regional, 60*time.Millisecond)
+		require.LessOrEqual(t, global, baseline*11/10)
+	}
+}
+
+// useKeyspace places the first slot's keyspace at nodes 4 to 6.
+func useKeyspace(chosen *settings) {
+	chosen.keyspaceSettings, chosen.slotCount = keyspaceSettings{keyspaceSiteIndexes: []int{3, 4, 5}, keyspaceVoterCount: 3}, 2
+}
+
+func (s *simulation) moveKeyspace(ids ...int) {
+	var sites []string
+	for _, id := range ids {
+		sites = append(sites, s.nodes[id-1].site)
+	}
+	s.changeKeyspace(sites)
+	s.waitForKeyspaceChange()
+}
+
+var keyspaceScenarios = []scenario{
+	{"region-is-cut-off", 3, 3, useKeyspace, func(s *simulation) {
+		s.dropMessages(nodeIDs{1, 2, 3}, nodeIDs{4, 5, 6})
+		s.changeUsers(1)
+		s.restartNode(s.getNode(5), time.Second)
+		s.runFor(3 * clustersettings.ConfirmationLifetime)
+		s.requireConfirmations(false, nodeIDs{4, 5, 6})
+		for _, n := range s.nodes[3:] {
+			if n.process.engine.GetKeyspaceConfirmation(1) != settingssync.Confirmed || !s.canReadLocally(n.process, s.slots[0]) {
+				s.failf("unavailable", "node %d does not serve its keyspace", n.id)
+			}
+		}
+		s.measureWriteTime(s.nodes[3:], s.slots[0])
+		s.dropMessages(nodeIDs{4}, nodeIDs{5, 6})
+		if s.runFor(2 * clustersettings.ConfirmationLifetime); s.getNode(4).process.engine.GetKeyspaceConfirmation(1) != settingssync.Unconfirmed {
+			s.failf("outdated-users", "node 4 confirms its users without the voters of its keyspace")
+		}
+	}},
+	{"other-site-asks-for-regional-key", 3, 3, useKeyspace, func(s *simulation) {
+		for _, kind := range []stepKind{getStep, setStep} {
+			op := s.startCommand(s.getNode(1).process, s.slots[0], step{kind: kind})
+			if s.runFor(time.Second); op.reply != "-WRONGSITE keyspace region is served only at site-4, site-5, site-6\r\n" {
+				s.failf("residency", "%v is not refused", op)
+			}
+		}
+	}},
+	{"former-keyspace-voter-is-restored", 3, 3, useKeyspace, func(s *simulation) {
+		backup := s.backUpDisk(6)
+		s.moveKeyspace(3, 4, 5)
+		s.measureWriteTime(s.nodes[3:5], s.slots[0])
+		s.dropMessages(nodeIDs{6}, allNodes, transport.SnapshotChannel) // It keeps the old configuration, and asks for the feed.
+		s.restoreDisk(6, backup)
+		s.measureWriteTime(s.nodes[3:5], s.slots[0])
+		s.healLinks()
+		s.waitUntil("residency", s.getConvergenceTimeout(), s.findForeignCopy)
+	}},
+}
