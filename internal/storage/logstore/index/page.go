@@ -84,6 +84,8 @@ type Page struct {
 	UsedCount int
 	// earliestExpiry is a lower bound, except while VisitExpiringEntries recomputes it.
 	earliestExpiry atomic.Uint32
+	// blockExpiries has such a bound for each equal part of entries. In a large store, a page seldom has two keys of one second.
+	blockExpiries [16]atomic.Uint32
 }
 
 // MaxPageKeyCount is the size at which a page is split. It bounds the work of one insertion.
@@ -93,13 +95,51 @@ const MaxPageKeyCount = 640
 func NewPage(depth uint8, entries []Entry) *Page {
 	table := slices.Grow([]Entry(nil), len(entries)*3/2+4)
 	built := &Page{entries: table[:cap(table)], Depth: depth, UsedCount: len(entries)}
-	earliestExpiry := ExpirySecond(NoExpiry)
+	built.earliestExpiry.Store(NoExpiry)
+	for block := range built.blockExpiries {
+		built.blockExpiries[block].Store(NoExpiry)
+	}
 	for index := range entries {
 		target, _ := built.FindEntry(entries[index].GetFingerprint())
-		*target, earliestExpiry = entries[index], min(earliestExpiry, entries[index].Expiry)
+		*target = entries[index]
+		built.recordExpiry(target)
 	}
-	built.earliestExpiry.Store(earliestExpiry)
 	return built
+}
+
+func (p *Page) getBlockLength() int { return len(p.entries)/len(p.blockExpiries) + 1 }
+
+// recordExpiry lowers the bounds, after stored has become an entry of p.
+func (p *Page) recordExpiry(stored *Entry) {
+	if stored.Expiry == NoExpiry {
+		return
+	}
+	index := p.getFirstIndex(stored.GetFingerprint())
+	for &p.entries[index] != stored {
+		index = (index + 1) % len(p.entries)
+	}
+	lowerExpiry(&p.blockExpiries[index/p.getBlockLength()], stored.Expiry)
+	lowerExpiry(&p.earliestExpiry, stored.Expiry)
+}
+
+// visitExpiringEntries is Table.VisitExpiringEntries for one page. It reports whether visit has always returned true.
+func (p *Page) visitExpiringEntries(lastSecond ExpirySecond, visit func(Entry) bool) (isVisiting bool) {
+	p.earliestExpiry.Store(NoExpiry)
+	blockLength, isVisiting := p.getBlockLength(), true
+	for block := range p.blockExpiries {
+		bound := &p.blockExpiries[block]
+		if isVisiting && bound.Load() <= lastSecond {
+			bound.Store(NoExpiry)
+			earliestExpiry := ExpirySecond(NoExpiry)
+			for candidate := range iterateEntries(p.entries[block*blockLength : min((block+1)*blockLength, len(p.entries))]) {
+				earliestExpiry = min(earliestExpiry, candidate.Expiry)
+				isVisiting = isVisiting && (candidate.Expiry > lastSecond || visit(candidate))
+			}
+			lowerExpiry(bound, earliestExpiry)
+		}
+		lowerExpiry(&p.earliestExpiry, bound.Load())
+	}
+	return isVisiting
 }
 
 func (p *Page) isFull() bool { return (p.UsedCount+1)*5 > len(p.entries)*4 }
@@ -123,10 +163,12 @@ func (p *Page) FindEntry(key Fingerprint) (_ *Entry, isFound bool) {
 }
 
 // IterateEntries yields a copy of each used entry. The copy of an entry that is being replaced may mix both states.
-func (p *Page) IterateEntries() iter.Seq[Entry] {
+func (p *Page) IterateEntries() iter.Seq[Entry] { return iterateEntries(p.entries) }
+
+func iterateEntries(entries []Entry) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		for index := range p.entries {
-			e := &p.entries[index]
+		for index := range entries {
+			e := &entries[index]
 			hash := atomic.LoadUint64(&e.Hash)
 			if hash != 0 && !yield(Entry{hash, e.Check, atomic.LoadUint32(&e.Expiry), uint64(e.GetLocation()), e.GetVersion()}) {
 				return

@@ -107,6 +107,7 @@ func (t *Table) PutEntry(next *Entry, entryCount int64, scratch *[]Entry) (repla
 	case isFound:
 		replaced = target.GetLocation()
 		target.replaceRecord(next)
+		current.recordExpiry(target)
 	case current.isFull():
 		*scratch = slices.AppendSeq(append((*scratch)[:0], *next), current.IterateEntries())
 		t.replacePage(next.Hash, current.Depth, *scratch, entryCount)
@@ -114,8 +115,8 @@ func (t *Table) PutEntry(next *Entry, entryCount int64, scratch *[]Entry) (repla
 		target.Check, target.Expiry, target.Location, target.Version = next.Check, next.Expiry, next.Location, next.Version
 		atomic.StoreUint64(&target.Hash, next.Hash)
 		current.UsedCount++
+		current.recordExpiry(target)
 	}
-	lowerExpiry(&current.earliestExpiry, next.Expiry)
 	lowerExpiry(&t.earliestExpiry, next.Expiry)
 	return replaced
 }
@@ -171,7 +172,7 @@ func getMaxDepth(pageCount int) uint8 {
 }
 
 // VisitExpiringEntries calls visit for the entries that expire up to lastSecond, until it returns false. It searches only
-// the pages whose bound allows any. It resets each bound before it visits the entries, so a concurrent PutEntry either is
+// the blocks whose bound allows any. It resets each bound before it visits the entries, so a concurrent PutEntry either is
 // seen or lowers the bound again.
 func (t *Table) VisitExpiringEntries(lastSecond ExpirySecond, visit func(Entry) bool) {
 	t.expiryMutex.Lock()
@@ -183,11 +184,7 @@ func (t *Table) VisitExpiringEntries(lastSecond ExpirySecond, visit func(Entry) 
 	isVisiting := true
 	for _, current := range t.IteratePages(0) {
 		if isVisiting && current.earliestExpiry.Load() <= lastSecond {
-			current.earliestExpiry.Store(NoExpiry)
-			for candidate := range current.IterateEntries() {
-				lowerExpiry(&current.earliestExpiry, candidate.Expiry)
-				isVisiting = isVisiting && (candidate.Expiry > lastSecond || visit(candidate))
-			}
+			isVisiting = current.visitExpiringEntries(lastSecond, visit)
 		}
 		lowerExpiry(&t.earliestExpiry, current.earliestExpiry.Load())
 	}
