@@ -7,11 +7,15 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/logstore/index"
 	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
+
+// scanPrefetchCount is the number of disk reads that ScanKeys has in flight.
+const scanPrefetchCount = 32
 
 // readMode is what a read may wait for.
 type readMode uint8
@@ -145,8 +149,13 @@ func (s *Store) ScanKeys(rangeID topology.RangeID, position uint64, limit int) (
 			}
 		}
 		slices.SortFunc(candidates, func(left, right index.Fingerprint) int { return cmp.Compare(left.Hash, right.Hash) })
-		mode := blocksOnDisk
+		mode, prefetchedCount := blocksOnDisk, 0
 		for offset, key := range candidates {
+			for end := min(offset+min(max(limit-len(result.Keys), 0)+1, scanPrefetchCount), len(candidates)); prefetchedCount < end; prefetchedCount++ {
+				if source, holder, _ := s.findRecord(rangeID, candidates[prefetchedCount]); holder != nil && prefetchedCount > offset {
+					holder.file.Advise(disk.Prefetch, source.GetOffset(), int64(source.GetSize()))
+				}
+			}
 			_, _, err := s.readCurrentRecord(rangeID, key, &buffer, &write, mode)
 			if errors.Is(err, storage.ErrRepairPending) { // The repairs of the next records then overlap with this one.
 				remaining := candidates[offset+1:]

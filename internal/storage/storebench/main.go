@@ -65,7 +65,7 @@ func runBenchmark(parsed options) (err error) {
 	if b.store, err = parsed.openStore(); err != nil {
 		return err
 	}
-	for _, runPhase := range []func() error{b.loadKeys, b.overwriteKeys, b.runPacedLoad, b.measureReads, b.measureCursors, b.measureRestart, b.measureCursors} {
+	for _, runPhase := range []func() error{b.loadKeys, b.overwriteKeys, b.runPacedLoad, b.measureReads, b.measureCursors, b.measureRestart, b.measureCursors, b.measureScan} {
 		if err := runPhase(); err != nil {
 			return err
 		}

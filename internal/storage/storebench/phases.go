@@ -176,6 +176,26 @@ func (b *benchmark) measureCursors() error {
 	return nil
 }
 
+func (b *benchmark) measureScan() (err error) {
+	const pageSize = 500
+	if err := evictFiles(b.directory); err != nil {
+		return err
+	}
+	start, keyCount := readUsage(), 0
+	for rangeID, position := topology.RangeID(0), uint64(0); int(rangeID) < b.rangeCount && getWallTime()-start.wallTime < 2*time.Second; {
+		var keys [][]byte
+		if keys, position, err = b.store.ScanKeys(rangeID, position, pageSize); err != nil {
+			return err
+		}
+		if keyCount += len(keys); position == 0 {
+			rangeID++
+		}
+	}
+	used := readUsage().subtract(start)
+	fmt.Printf("scan with a cold page cache: %.0f keys/s, %.1f µs CPU/key\n", float64(keyCount)/used.wallTime.Seconds(), used.getMicroseconds(keyCount))
+	return nil
+}
+
 func (b *benchmark) measureRestart() (err error) {
 	peakBytes := readUsage().peakResidentBytes
 	if err := errors.Join(b.store.Close(), evictFiles(b.directory)); err != nil {
