@@ -115,11 +115,13 @@ type Counters struct {
 	WriteCount          uint64 `json:"write_count"`
 	RefusedWriteCount   uint64 `json:"refused_write_count"`
 	UncertainWriteCount uint64 `json:"uncertain_write_count"`
-	AppliedEntryCount   uint64 `json:"applied_entry_count"`
-	ElectionCount       uint64 `json:"election_count"`
-	RosterChangeCount   uint64 `json:"roster_change_count"`
-	SnapshotCount       uint64 `json:"snapshot_count"`
-	RecoveryCount       uint64 `json:"recovery_count"`
+	// ColdUrgentWriteCount counts the urgent writes that this leader did not schedule.
+	ColdUrgentWriteCount uint64 `json:"cold_urgent_write_count"`
+	AppliedEntryCount    uint64 `json:"applied_entry_count"`
+	ElectionCount        uint64 `json:"election_count"`
+	RosterChangeCount    uint64 `json:"roster_change_count"`
+	SnapshotCount        uint64 `json:"snapshot_count"`
+	RecoveryCount        uint64 `json:"recovery_count"`
 	// ExclusionCount counts the times that the voters have excluded this node.
 	ExclusionCount uint64 `json:"exclusion_count"`
 	// GrowthRefusalCount counts the writes that this node, as their leader, answered with OOM.

@@ -45,6 +45,7 @@ func listSamples() []sample {
 		newSample(LeaseRequest{1, 2, 3 * millisecond, 4 * millisecond, 5}, (*Decoder).ReadLeaseRequest),
 		newSample(HolderReport{1, 2 * time.Second, 3 * time.Second, 4 * time.Second, true, false, true, 5, 6, 7, 8}, (*Decoder).ReadHolderReport),
 		newSample(PromiseTime{VisibleAt: 9e6, MaxWait: 2e6}, func(d *Decoder) PromiseTime { return PromiseTime(d.ReadPromiseTime()) }),
+		newSample(KeySample{Weight: 256, Key: 0xfedcba98}, (*Decoder).ReadKeySample),
 		newSample(Space{WriteBytes: 1 << 20, DeletionBytes: 5 << 20, IsPaused: true}, (*Decoder).ReadSpace),
 		newSample(Refusal{rangelog.RequestID{Origin: 7, Sequence: 9}, Shortage{Node: 3, Resource: 1, IsTransient: true}}, (*Decoder).ReadRefusal),
 		newSample(Pauses{Level: 2, Total: 400 * time.Millisecond}, (*Decoder).ReadPauses),

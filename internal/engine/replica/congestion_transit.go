@@ -18,15 +18,14 @@ type transitPath struct {
 // sampleTransit records the arrival of an entry from a feed, or from Raft if source is this node.
 func (r *replica) sampleTransit(source *peer, arrived *rangelog.Entry) {
 	e, leader := r.engine, r.leaderHint
-	if arrived.VisibleAt == 0 {
-		r.follower.lastUnscheduledAt = e.clock.now
+	if arrived.Kind != rangelog.CommandEntry {
+		r.follower.lastControlEntryAt = e.clock.now
+	}
+	if arrived.VisibleAt == 0 || arrived.Term != r.leaderTerm || leader == nil || !e.clock.wall.IsBounded() {
 		return
 	}
-	if arrived.Term != r.leaderTerm || leader == nil || !e.clock.wall.IsBounded() {
-		return
-	}
-	// A new source first sends the entries that are missing, and those after an unscheduled one wait for its commit.
-	if source != e.self && e.clock.now.Sub(max(r.follower.followedAt, r.follower.lastUnscheduledAt)) < e.timing.GetMaxRoundTrip() {
+	// A new source first sends the entries that are missing, and those after a membership change or a new term wait for its commit.
+	if source != e.self && e.clock.now.Sub(max(r.follower.followedAt, r.follower.lastControlEntryAt)) < e.timing.GetMaxRoundTrip() {
 		return
 	}
 	index := slices.IndexFunc(leader.transitPaths, func(path *transitPath) bool { return path.source == source })

@@ -105,6 +105,8 @@ type Options struct {
 	HasDelayedReads func() bool
 	// PolicyOverride is nil except in simulations.
 	PolicyOverride policy.Override
+	// ColdKeyOverride is PolicyOverride for the decision that a key is cold, which the few keys of a simulation never are.
+	ColdKeyOverride policy.Override
 	// OmitsPauseMargin is as in lease.Holder.
 	OmitsPauseMargin bool
 
@@ -188,6 +190,7 @@ type Engine struct {
 	congestionMonitor  congestionState
 	capacity           capacityState
 	scheduler          scheduler
+	keys               keyTracker
 	feedMeter          feedRateMeter
 	postponement       postponeState
 	arrivals           arrivalClock
@@ -238,6 +241,7 @@ func newEngine(options Options, stored storedRanges) (*Engine, error) {
 	e.applySettings(cmp.Or(options.Settings, new(settings.Settings)))
 	e.origin.forwards, e.origin.uncertainWrites = map[uint64]*operation{}, map[rangelog.KeyHash]uncertainWrite{}
 	e.leases.maxRoundTrip = e.timing.GetMaxRoundTrip() / 2 // Until it is measured.
+	e.keys.activity = policy.NewKeyActivity(options.MemoryBytes / 32)
 	e.clock.quorum = clockquorum.NewEstimator(e.getPathAsymmetry)
 	e.readClock()
 	e.startedAt, e.lastTickAt, e.stateWriter.lastCheckpointAt = e.clock.now, e.clock.now, e.clock.now
@@ -392,6 +396,7 @@ func (e *Engine) runTick() {
 	e.tickBudget = tickBudget{rosterChanges: entryCount, seals: entryCount, transfers: entryCount / 4, recoveries: 512, optionalForwards: optionalForwardsPerTick}
 	e.checkClock()
 	e.renewLeases(stall)
+	e.sendKeySamples()
 	e.restartPauseCheckIfNeeded()
 	e.detectLapsedHolders(stall)
 	e.detectStalledHolders()

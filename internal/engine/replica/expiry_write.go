@@ -12,7 +12,6 @@ import (
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/engine/policy"
-	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
@@ -202,9 +201,9 @@ func (v *voter) limitExpiryTime(until int64) int64 {
 // Rule R10: a relative expiration time counts from a time after which no read misses the write. Reads miss an unscheduled write
 // until its intent arrives.
 
-// needsIntentLead reports whether request is unscheduled, and so needs scheduleAfterIntent for its relative expiration time.
-func (e *Engine) needsIntentLead(request *command.Request) bool {
-	return request.HasRelativeExpiry() && !e.maySchedule(request) && len(e.cluster.Nodes) > 1 && e.canStampExactly()
+// needsIntentLead reports whether p is unscheduled, and so needs scheduleAfterIntent for its relative expiration time.
+func (e *Engine) needsIntentLead(p *proposal) bool {
+	return p.request.HasRelativeExpiry() && !e.maySchedule(p) && len(e.cluster.Nodes) > 1 && e.canStampExactly()
 }
 
 // isResumingWrites reports whether l may still get writes that have waited for a failover. The delay of scheduleAfterIntent, on

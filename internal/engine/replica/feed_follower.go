@@ -35,7 +35,7 @@ type feedFollower struct {
 	feedRate              float64 // In bytes per second.
 	committedBytes        int
 	followedAt            clock.Instant
-	lastUnscheduledAt     clock.Instant // The arrival of an unscheduled entry.
+	lastControlEntryAt    clock.Instant // The arrival of an entry that is no command.
 	lastProgressAt        clock.Instant
 	behindIndex           uint64 // The released index at behindSince, which the log has not reached.
 	behindSince           clock.Instant

@@ -18,10 +18,11 @@ func getFlow(request *command.Request) policy.Flow {
 }
 
 // isUrgentWrite reports whether a client's request is urgent, by its connection or by one of its keys.
+// The keys of a script do not count: it may only read them, as a purchase reads the freeze flag.
 func (e *Engine) isUrgentWrite(request *command.Request) bool {
 	isUrgentKey := e.visibility.Load().IsUrgentKey
 	return !request.IsReadOnly && request.Priority != command.LowPriority &&
-		(request.IsUrgent || isUrgentKey != nil && slices.ContainsFunc(request.Keys, isUrgentKey))
+		(request.IsUrgent || isUrgentKey != nil && !request.HasScript && slices.ContainsFunc(request.Keys, isUrgentKey))
 }
 
 // lowerLargeWritePriority keeps large writes from using the memory, the windows and the rate that are reserved for single writes.

@@ -38,6 +38,8 @@ type proposal struct {
 	isUrgent   bool                         // Within the rate that this leader reserves.
 	request    *command.Request
 	space      proposalSpace
+	// isColdUrgentWrite exempts the entry from scheduling.
+	isColdUrgentWrite bool
 	// records are the request's keys as of loadedIndex, and nil until they are loaded.
 	records       []storage.Record
 	loadedIndex   uint64
@@ -101,6 +103,7 @@ func (v *voter) orderProposal(p *proposal) {
 		return !r.engine.hasDeadlinePassed(p.acceptDeadline) && v.reserveCapacity(p) && v.reserveRequestSpace(p)
 	})
 	if decision == rangelog.AcceptedRequest {
+		p.isColdUrgentWrite = v.isColdUrgentWrite(p)
 		v.loadRecords(p)
 		v.queueProposal(p)
 		return
@@ -246,6 +249,7 @@ func (v *voter) processProposals() {
 			return false
 		}
 		batch = append(batch, next)
+		e.recordProposedEntry(p, next)
 		offsets.AddRequest(getFlow(p.request).Class, p.offset)
 		e.leadership.admission.AdmitExpansion(e.clock.now, getFlow(p.request).Class, p.getExpansion(next), &offsets)
 		return true
@@ -299,7 +303,7 @@ func (v *voter) getLatestRecords(p *proposal, batch []*rangelog.Entry) []storage
 func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time.Duration) (*rangelog.Entry, error) {
 	e, request, records := v.replica.engine, p.request, v.getLatestRecords(p, batch)
 	position := v.getNextPosition(batch)
-	now, when := v.applySeals(p, records, e.scheduleWrite(v.leader, request, lead))
+	now, when := v.applySeals(p, records, e.scheduleWrite(v.leader, p, lead))
 	outcome, when := e.evaluateScheduled(request, records, now, when, position.Index)
 	p.evaluationWork = outcome.Work
 	v.limitGrowth(request, records, &outcome, &when)

@@ -19,7 +19,7 @@ type VisibilityMode uint8
 const (
 	// ScheduleNone makes every write visible at its release. Reads of its keys wait until then.
 	ScheduleNone VisibilityMode = iota
-	// ScheduleRecent schedules writes to keys that were written in the last minute or two.
+	// ScheduleRecent schedules writes to keys that were written in the last minute.
 	ScheduleRecent
 	// ScheduleAll schedules every write, so that reads do not wait.
 	ScheduleAll
@@ -32,16 +32,15 @@ type VisibilityPolicy struct {
 	IsUnscheduledKey func(key []byte) bool
 	// IsUrgentKey, if not nil, makes the writes to a key urgent.
 	IsUrgentKey func(key []byte) bool
+	// ExemptsColdUrgentWrites leaves the urgent writes of cold keys unscheduled. It is false only in simulations.
+	ExemptsColdUrgentWrites bool
 	// LeadCoversExpiry schedules far enough ahead that reads do not wait even when a holder fails. It is off by
 	// default because it about doubles the latency of every write; see journal/scheduled-visibility.md.
 	LeadCoversExpiry bool
 }
 
-const (
-	recentKeyWindow = time.Minute
-	// maxAnswerableLead lets a write become visible before its timeout, however long the lease period is.
-	maxAnswerableLead = clientTimeout / 2
-)
+// maxAnswerableLead lets a write become visible before its timeout, however long the lease period is.
+const maxAnswerableLead = clientTimeout / 2
 
 // scheduler is the node-level state of scheduled visibility.
 type scheduler struct {
@@ -49,9 +48,6 @@ type scheduler struct {
 	// batchedVoters have proposals that wait for the next batch. isBatchOpen is set in the flush that proposes them.
 	batchedVoters []*voter
 	isBatchOpen   bool
-	// recentKeys has the keys written in this window and in the previous one.
-	recentKeys       [2]map[rangelog.KeyHash]struct{}
-	recentKeysWindow int64
 }
 
 func (e *Engine) updateLead() {
@@ -68,8 +64,8 @@ func (e *Engine) updateLead() {
 	}, e.timing)
 }
 
-func (e *Engine) maySchedule(request *command.Request) bool {
-	return !request.IsReadOnly && e.clock.wall.IsBounded() && len(e.cluster.Nodes) > 1 && !e.visibility.Load().hasUnscheduledKey(request.Keys)
+func (e *Engine) maySchedule(p *proposal) bool {
+	return !p.request.IsReadOnly && !p.isColdUrgentWrite && e.clock.wall.IsBounded() && len(e.cluster.Nodes) > 1 && !e.visibility.Load().hasUnscheduledKey(p.request.Keys)
 }
 
 func (p *VisibilityPolicy) hasUnscheduledKey(keys [][]byte) bool {
@@ -94,7 +90,8 @@ func (v *voter) awaitBatch() bool {
 	if e.isExactStampExpected() || e.mayHaveUnreadRenewals() {
 		return true // Each tick requests a step.
 	}
-	if e.scheduler.isBatchOpen || e.visibility.Load().Mode != ScheduleAll || !e.maySchedule(v.proposals[len(v.proposals)-1].request) {
+	if e.scheduler.isBatchOpen || e.visibility.Load().Mode != ScheduleAll || !e.maySchedule(v.proposals[len(v.proposals)-1]) ||
+		slices.ContainsFunc(v.proposals, func(p *proposal) bool { return p.isColdUrgentWrite }) {
 		return false
 	}
 	if !v.isBatched {
@@ -124,16 +121,16 @@ func (v *voter) findLastVisibleAt() (visibleAt int64) {
 	return visibleAt
 }
 
-// scheduleWrite returns the schedule of a request's entry. Visibility follows log order, so the time is not
+// scheduleWrite returns the schedule of a proposal's entry. Visibility follows log order, so the time is not
 // before that of an earlier entry, which would only make reads wait.
-func (e *Engine) scheduleWrite(l *leader, request *command.Request, lead time.Duration) rangelog.Schedule {
-	if e.needsIntentLead(request) {
+func (e *Engine) scheduleWrite(l *leader, p *proposal, lead time.Duration) rangelog.Schedule {
+	if e.needsIntentLead(p) {
 		if e.isResumingWrites(l) {
 			return rangelog.Schedule{}
 		}
 		return e.scheduleAfterIntent(lead)
 	}
-	if !e.maySchedule(request) || e.visibility.Load().Mode == ScheduleRecent && !e.recordRecentKeys(request.Keys) && !request.HasRelativeExpiry() {
+	if !e.maySchedule(p) || e.visibility.Load().Mode == ScheduleRecent && !e.recordRecentKeys(p.request.Keys) && !p.request.HasRelativeExpiry() {
 		return rangelog.Schedule{}
 	}
 	visibleAt := e.scheduler.visibility.GetNextVisibleAt(e.clock.wall, lead)
@@ -158,23 +155,6 @@ func (e *Engine) evaluateScheduled(request *command.Request, records []storage.R
 		}
 	}
 	return outcome, when
-}
-
-// recordRecentKeys reports whether one of the keys was written recently.
-func (e *Engine) recordRecentKeys(keys [][]byte) (isRecent bool) {
-	if window := int64(e.clock.now)/int64(recentKeyWindow) + 1; window != e.scheduler.recentKeysWindow {
-		e.scheduler.recentKeysWindow, e.scheduler.recentKeys = window, [2]map[rangelog.KeyHash]struct{}{{}, e.scheduler.recentKeys[0]}
-	}
-	for _, key := range keys {
-		hash := rangelog.HashKey(key)
-		for _, hashes := range e.scheduler.recentKeys {
-			if _, isFound := hashes[hash]; isFound {
-				isRecent = true
-			}
-		}
-		e.scheduler.recentKeys[0][hash] = struct{}{}
-	}
-	return isRecent
 }
 
 // sampleLead measures how long scheduled entries took to be committed here and released by half of the voters.

@@ -14,7 +14,7 @@ func (v *voter) encodeEntry(p *proposal, when rangelog.Schedule, outcome command
 		return rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes)
 	}
 	stamp, isInexact := v.assignStamp(when), when.VisibleAt <= e.clock.expiryTime.Latest && !e.canStampExactly()
-	if when.VisibleAt != 0 && (e.visibility.Load().hasUnscheduledKey(p.request.Keys) || e.needsIntentLead(p.request)) {
+	if when.VisibleAt != 0 && (e.visibility.Load().hasUnscheduledKey(p.request.Keys) || e.needsIntentLead(p)) {
 		// Reads skip a schedule by their own clocks, and never a stamp, which therefore carries the wait for a sealed expiration time or an intent.
 		stamp.MaxWait, when = max(stamp.MaxWait, when.MaxWait), rangelog.Schedule{}
 	}

@@ -212,6 +212,8 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 			e.receiveExhaustion(s, d.ReadExhaustion())
 		case message.SpaceKind:
 			e.receiveSpace(s, d.ReadSpace())
+		case message.KeySampleKind:
+			e.receiveKeySample(d)
 		case message.LoadReportKind:
 			e.receiveLoadReport(s, d.ReadLoadReport())
 		case message.SubscribeKind, message.UnsubscribeKind, message.AcknowledgeKind, message.FollowKind, message.UnfollowKind:

@@ -206,6 +206,7 @@ func (l *readLoad) finishLoad() {
 	case l.expiryWait != nil:
 		op.awaitExpiry(*l.expiryWait)
 	default:
+		op.replica.sampleRead(op.arrivedAt, op.request.Keys)
 		op.finish(reply, message.AnsweredLocally)
 	}
 }

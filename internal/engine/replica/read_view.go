@@ -99,7 +99,11 @@ func (e *Engine) readUnderLease(getRecord recordGetter, rangeID topology.RangeID
 		return now, false
 	}
 	undecided, _ := e.finishRecords(v, visibleIndex, e.getReadTime(v, now), keys, records)
-	return now, undecided == nil
+	if undecided != nil {
+		return now, false
+	}
+	r.sampleRead(reading.Elapsed, keys)
+	return now, true
 }
 
 // PrefetchViewPointers loads what PrefetchViews reads into the processor's cache. It is safe for concurrent use.

@@ -49,7 +49,7 @@ func (e *Engine) getLongestCandidacy() time.Duration {
 func NewVisibilityPolicy(table config.Visibility) VisibilityPolicy {
 	return VisibilityPolicy{
 		IsUnscheduledKey: newKeyMatcher(table.UnscheduledKeys), IsUrgentKey: newKeyMatcher(table.UrgentKeys),
-		LeadCoversExpiry: table.LeadCoversExpiry,
+		LeadCoversExpiry: table.LeadCoversExpiry, ExemptsColdUrgentWrites: true,
 		Mode: map[config.VisibilityMode]VisibilityMode{
 			config.VisibilityAll: ScheduleAll, config.VisibilityRecent: ScheduleRecent, config.VisibilityNone: ScheduleNone,
 		}[table.Mode],

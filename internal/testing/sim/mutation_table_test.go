@@ -278,6 +278,10 @@ var mutations = []mutation{
 	{"r9-cover-without-promise", "engine/replica/lease_cover.go", "r.writePromise(s, base, ", "r.writeVoterRecord(s, "},
 	{"r9-no-wait-after-restart", "engine/replica/engine.go", "lease.GetHorizon(e.maxTiming.Period)", "0"},
 	{"r9-waiting-read-not-repeated", "engine/replica/replica.go", "r.repeatWaitingReads()", ""},
+	{"r9-skip-unscheduled-write", "core/lease/promise_table.go", "when.VisibleAt != 0 && promise.Index < index", "promise.Index < index"},
+	{"cold-key-ignores-reads", "engine/replica/lease_voter_stream.go", "e.receiveKeySample(d)", ""},
+	{"cold-key-ignores-writes", "engine/replica/leader_proposal.go", "e.recordProposedEntry(p, next)", ""},
+	{"cold-key-at-new-leader", "engine/replica/leader_cold_keys.go", ">= policy.KeyLearningTime", ">= 0"},
 	{"r9-no-show-rule", "core/lease/promise_table.go", "return released.VisibleAt == 0 ||", "return true ||"},
 	{"r9-skip-on-minority", "core/lease/promise_table.go", "sorted[rangelog.GetMajority(len(voters))-1]", "sorted[max(len(voters)/2-1, 0)]"},
 

@@ -24,3 +24,11 @@ func (p *process) overridePolicy() (random float64, isReplaced bool) {
 	s.result.Counts["random decision"]++
 	return s.random.Float64(), true
 }
+
+// overrideColdKey is the engine's ColdKeyOverride.
+func (s *simulation) overrideColdKey() (random float64, isReplaced bool) {
+	if s.coldKeyChance == 0 {
+		return 0, false
+	}
+	return chooseValue[float64](s.drawChance(s.coldKeyChance), 0, 0.5), true
+}

@@ -127,7 +127,7 @@ func (s *simulation) startNode(n *node) {
 		NodeID: n.id, Cluster: p.cluster, LeasePeriod: cmp.Or(s.editedLeasePeriod, s.leasePeriod), Visibility: s.visibility, MemoryBytes: s.memoryBytes, MaxBatchBytes: s.maxBatchBytes,
 		CheckpointInterval: s.checkpointInterval, DigestInterval: s.digestInterval, OmitsPauseMargin: s.omitsPauseMargin, SiteAsymmetries: s.statedAsymmetries,
 		Clock: p, Random: rand.New(&processRandom{rand.NewPCG(s.random.Uint64(), 0), s.hasEqualNonces}),
-		DiskLedger: &n.diskLedger, Host: p, PolicyOverride: p.overridePolicy, Logger: slog.New(probingHandler{handler, p}),
+		DiskLedger: &n.diskLedger, Host: p, PolicyOverride: p.overridePolicy, ColdKeyOverride: s.overrideColdKey, Logger: slog.New(probingHandler{handler, p}),
 		Changes: p.changes, Store: observedStore{n.disk.store, p}, Log: &p.log, IsLogRolledBack: n.disk.isRolledBack, IsLogCopied: n.disk.isCopy, Settings: n.disk.settings,
 	}, max(s.shardCount, 1), func(options *replica.Options) {
 		options.Network = shardNetwork{p, slices.Index(p.cluster.ListShards(max(s.shardCount, 1)), options.Shard)}
@@ -191,6 +191,7 @@ func (s *simulation) crashNode(n *node) {
 func (p *process) collectCounters() {
 	counters, counts := p.engine.GetStatus().Counters, p.simulation.result.Counts
 	counts["election"] += int(counters.ElectionCount)
+	counts["cold urgent write"] += int(counters.ColdUrgentWriteCount)
 	counts["snapshot"] += int(counters.SnapshotCount)
 	counts["recovery"] += int(counters.RecoveryCount)
 	counts["lost log"] += int(counters.LostLogCount)

@@ -50,6 +50,10 @@ type settings struct {
 	clockSettings
 	// hasWrongClocks puts any number of wall clocks outside their bound, which only unscheduled writes tolerate.
 	hasWrongClocks bool
+	// hasSharedRange puts all slots of the clients in the first range.
+	hasSharedRange bool
+	// coldKeyChance, unless it is zero, replaces the leader's decision that the keys of an urgent write are cold.
+	coldKeyChance float64
 	// hasMixedVersions makes every second node send the records of a later wire version.
 	hasMixedVersions bool
 	// hasSealedKeys makes the clients of the first slot call startSealedKey.

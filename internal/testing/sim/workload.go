@@ -43,12 +43,12 @@ type workload struct {
 	probeRecords     [1]storage.Record
 }
 
-// createSlots assigns new slots to the ranges in turn. Their hash tags are numbers from firstTag on.
+// createSlots assigns new slots to the ranges in turn, unless hasSharedRange is set. Their hash tags are numbers from firstTag on.
 func (s *simulation) createSlots(firstTag int) {
 	s.slots, s.keysByName = nil, map[string]*keyHistory{}
 	for tag := firstTag; len(s.slots) < s.slotCount; tag++ {
 		next := &slot{id: topology.HashSlot(fmt.Append(nil, tag))}
-		if next.rangeID = next.id.GetRange(s.rangeCount); int(next.rangeID) != len(s.slots)%s.rangeCount {
+		if next.rangeID = next.id.GetRange(s.rangeCount); int(next.rangeID) != chooseValue(s.hasSharedRange, 0, len(s.slots)%s.rangeCount) {
 			continue
 		}
 		var prefix string
