@@ -64,24 +64,25 @@ type benchRunCommand struct {
 }
 
 type profileFlags struct {
-	Size          string                `default:"small" enum:"small,stripe,full" help:"small: 60,000 reads/s on 300,000 keys. stripe: 120,000 on 150,000. full: 3 million on 300 million."`
-	Scale         float64               `default:"1" help:"Multiply the rates of --size by this."`
-	ReadRate      *float64              `name:"reads" placeholder:"N" help:"Reads per second; a check is three."`
-	WriteRate     *float64              `name:"writes" placeholder:"N" help:"Writes per second (default: one for 50 reads)."`
-	KeyCount      *int                  `name:"keys" placeholder:"N" help:"Number of keys; a card has three."`
-	Duration      time.Duration         `default:"30s" help:"Length of the measurement (default: ${default})."`
-	WarmUp        time.Duration         `default:"5s" help:"Load before the measurement (default: ${default})."`
-	Seed          uint64                `default:"1" help:"Seed of the arrival times and of the choice of keys."`
-	Distribution  workload.Distribution `default:"zipf" enum:"zipf,uniform" help:"Choice of cards: zipf or uniform."`
-	Locality      float64               `placeholder:"SHARE" help:"Share of requests, 0 to 1, for cards whose home is the sending site."`
-	BusySite      string                `placeholder:"SITE" help:"This site sends five times the mean load."`
-	ValueSizes    workload.ValueSizes   `name:"values" default:"standard" enum:"standard,small,mixed,cards,encrypted-cards" help:"Random bytes: standard (2 KiB), small (64 bytes) or mixed (64 bytes to 16 KiB). JSON records of about 2 KiB: cards, or encrypted-cards with 40% ciphertext."`
-	HotWriteRate  *float64              `name:"hot-writes" placeholder:"N" help:"Writes per second to one much-read key, from all sites (default: 300, at most half of all writes; 0 with uniform)."`
-	HotCommand    string                `default:"set" enum:"set,incrby" help:"Command of the hot writes: set or incrby."`
-	IsMultiplexed bool                  `name:"multiplex" help:"Send all reads of a node on one connection. Implies --direct."`
-	IsDirect      bool                  `name:"direct" help:"Send each request to one node, once, without the hedging, retries and fallback of the Go client."`
-	ControlShare  float64               `name:"control" default:"0.1" placeholder:"SHARE" help:"ECHOs on the path of the checks, as a share of the checks (default: ${default})."`
-	BucketWidth   time.Duration         `name:"bucket" default:"1s" help:"Resolution of the timeline (default: ${default})."`
+	Size            string                `default:"small" enum:"small,stripe,full" help:"small: 60,000 reads/s on 300,000 keys. stripe: 120,000 on 150,000. full: 3 million on 300 million."`
+	Scale           float64               `default:"1" help:"Multiply the rates of --size by this."`
+	ReadRate        *float64              `name:"reads" placeholder:"N" help:"Reads per second; a check is three."`
+	WriteRate       *float64              `name:"writes" placeholder:"N" help:"Writes per second (default: one for 50 reads)."`
+	KeyCount        *int                  `name:"keys" placeholder:"N" help:"Number of keys; a card has three."`
+	Duration        time.Duration         `default:"30s" help:"Length of the measurement (default: ${default})."`
+	WarmUp          time.Duration         `default:"5s" help:"Load before the measurement (default: ${default})."`
+	Seed            uint64                `default:"1" help:"Seed of the arrival times and of the choice of keys."`
+	Distribution    workload.Distribution `default:"zipf" enum:"zipf,uniform" help:"Choice of cards: zipf or uniform."`
+	Locality        float64               `placeholder:"SHARE" help:"Share of requests, 0 to 1, for cards whose home is the sending site."`
+	BusySite        string                `placeholder:"SITE" help:"This site sends five times the mean load."`
+	ValueSizes      workload.ValueSizes   `name:"values" default:"standard" enum:"standard,small,mixed,cards,encrypted-cards" help:"Random bytes: standard (2 KiB), small (64 bytes) or mixed (64 bytes to 16 KiB). JSON records of about 2 KiB: cards, or encrypted-cards with 40% ciphertext."`
+	HotWriteRate    *float64              `name:"hot-writes" placeholder:"N" help:"Writes per second to one much-read key, from all sites (default: 300, at most half of all writes; 0 with uniform)."`
+	HotCommand      string                `default:"set" enum:"set,incrby" help:"Command of the hot writes: set or incrby."`
+	IsMultiplexed   bool                  `name:"multiplex" help:"Send all reads of a node on one connection. Implies --direct."`
+	IsDirect        bool                  `name:"direct" help:"Send each request to one node, once, without the hedging, retries and fallback of the Go client."`
+	ControlShare    float64               `name:"control" default:"0.1" placeholder:"SHARE" help:"ECHOs on the path of the checks, as a share of the checks (default: ${default})."`
+	TimedFreezeRate float64               `name:"timed-freezes" default:"1" placeholder:"N" help:"Freezes per second for which all sites are polled, to time the last old value (default: ${default})."`
+	BucketWidth     time.Duration         `name:"bucket" default:"1s" help:"Resolution of the timeline (default: ${default})."`
 
 	OverloadFactor   float64       `name:"overload" xor:"overload" placeholder:"FACTOR" help:"During the overload, offer this multiple of the write rate. The excess is reported apart."`
 	FreezeCount      int           `name:"mass-freeze" xor:"overload" placeholder:"N" help:"As the overload, freeze N cards as fast as the cluster accepts it."`
@@ -98,6 +99,7 @@ func (f *profileFlags) buildProfile() (workload.Profile, error) {
 	profile.Distribution, profile.Locality, profile.BusySite, profile.ValueSizes = f.Distribution, f.Locality, f.BusySite, f.ValueSizes
 	profile.IsHotCounter, profile.IsMultiplexed = f.HotCommand == "incrby", f.IsMultiplexed
 	profile.IsRouted, profile.ControlShare = !f.IsDirect && !f.IsMultiplexed, f.ControlShare
+	profile.TimedFreezeRate = f.TimedFreezeRate
 	profile.KeyCount = getOverride(f.KeyCount, profile.KeyCount)
 	profile.ReadRate = getOverride(f.ReadRate, profile.ReadRate)
 	profile.WriteRate = getOverride(f.WriteRate, profile.ReadRate/workload.ReadsPerWrite)

@@ -17,7 +17,7 @@ import (
 type commandLine struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
-	Demo        demoCommand        `cmd:"" help:"Show a card freeze, the purchase workload and a partition on a temporary 8-site cluster."`
+	Demo        demoCommand        `cmd:"" help:"Show the purchase workload, a card freeze and a partition on a temporary 8-site cluster."`
 	Dev         devCommand         `cmd:"" help:"Run a cluster on this machine, with emulated delay between its sites."`
 	Fault       faultCommand       `cmd:"" help:"Inject a fault into a dev cluster."`
 	Init        initCommand        `cmd:"" help:"Write the configuration, certificates and users of a new cluster."`

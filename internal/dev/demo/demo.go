@@ -1,13 +1,16 @@
-// Package demo shows a card freeze, the purchase workload and a partition on a temporary local cluster.
+// Package demo shows the purchase workload, a card freeze and a partition on a temporary local cluster.
 package demo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/dev/devcluster"
@@ -62,7 +65,7 @@ func Run(ctx context.Context, output io.Writer) (err error) {
 	if d.options, err = workload.NewDevOptions(d.manifest, profile); err != nil {
 		return err
 	}
-	for _, runStep := range []func(context.Context) error{d.showFreeze, d.showWorkload, d.showPartition} {
+	for _, runStep := range []func(context.Context) error{d.showWorkload, d.showFreeze, d.showPartition} {
 		if err := runStep(ctx); err != nil {
 			return err
 		}
@@ -73,14 +76,39 @@ func Run(ctx context.Context, output io.Writer) (err error) {
 }
 
 func (d *demo) showFreeze(ctx context.Context) error {
-	fmt.Fprintf(d.output, "\n2. A card is stolen. It is frozen in %s, and charged in %s as soon as the freeze is acknowledged.\n", writerSite, readerSite)
-	if err := d.setFlag(ctx, readerSite, firstCardKey, activeValue); err != nil {
+	fmt.Fprintf(d.output, "\n3. A card is stolen. It is frozen in %s, and charged in %s as soon as the freeze is acknowledged.\n", writerSite, readerSite)
+	if err := d.chargeCard(ctx, readerSite, firstCardKey, ""); err != nil {
 		return err
 	}
-	if err := d.chargeCard(ctx, readerSite, firstCardKey, activeValue); err != nil {
+	var summary string
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return d.freezeAndCharge(groupCtx, firstCardKey) })
+	group.Go(func() error {
+		summary = d.timeLastOldValue(groupCtx, firstCardKey)
+		return nil
+	})
+	if err := group.Wait(); err != nil {
 		return err
 	}
-	return d.freezeAndCharge(ctx, firstCardKey)
+	fmt.Fprintf(d.output, "   -- %s\n", summary)
+	return nil
+}
+
+// timeLastOldValue polls key at every site while it is being frozen, and describes the result.
+func (d *demo) timeLastOldValue(ctx context.Context, key string) string {
+	var siteIndexes []int
+	for index := range d.options.Sites {
+		siteIndexes = append(siteIndexes, index)
+	}
+	startTime := time.Now()
+	endedAt, err := workload.WaitForLastOldValue(ctx, siteIndexes, func(siteIndex int) (bool, error) {
+		value, _, err := d.runCommand(ctx, d.options.Sites[siteIndex].Name, "GET", key)
+		return value != frozenValue, err
+	})
+	if err != nil {
+		return "The time until the last old value is unknown: " + err.Error()
+	}
+	return fmt.Sprintf("No site returned the old value later than %d ms after the command.", endedAt.Sub(startTime).Milliseconds())
 }
 
 func (d *demo) freezeAndCharge(ctx context.Context, key string) error {
@@ -91,13 +119,13 @@ func (d *demo) freezeAndCharge(ctx context.Context, key string) error {
 }
 
 func (d *demo) showWorkload(ctx context.Context) error {
-	fmt.Fprintf(d.output, "\n3. Purchases at every site for %v: %.0f reads and %.0f writes a second. A check reads a card's three keys.\n",
+	fmt.Fprintf(d.output, "\n2. Purchases at every site for %v: %.0f reads and %.0f writes a second. A check reads a card's three keys.\n",
 		d.options.Duration, d.options.ReadRate, d.options.WriteRate)
 	return d.runWorkload(ctx, d.options)
 }
 
 func (d *demo) showPartition(ctx context.Context) error {
-	fmt.Fprintf(d.output, "\n4. The purchases continue, while %s is cut off from all other sites and another card is frozen.\n", partitionedSite)
+	fmt.Fprintf(d.output, "\n4. The purchases resume, while %s is cut off from all other sites and another card is frozen.\n", partitionedSite)
 	if err := d.setFlag(ctx, partitionedSite, secondCardKey, activeValue); err != nil {
 		return err
 	}
@@ -181,7 +209,7 @@ func (d *demo) chargeCard(ctx context.Context, site, key, expected string) error
 	if value == frozenValue {
 		decision = "charge REFUSED"
 	}
-	d.printCommand(site, "GET "+key, value, latency, decision)
+	d.printCommand(site, "GET "+key, cmp.Or(value, "(nil)"), latency, decision)
 	return nil
 }
 

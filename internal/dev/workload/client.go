@@ -36,6 +36,7 @@ const (
 	writeClass
 	bulkClass    // The overload and the read-back, which are pipelined.
 	preloadClass // Its connections are in the server's bulk mode.
+	pollClass    // The polls of timed freezes, which wait for them.
 	classCount
 )
 

@@ -17,7 +17,8 @@ type cardID uint64
 const (
 	hotCard          cardID = 0
 	firstCounterCard cardID = 1 << 40
-	firstProbeCard   cardID = 1 << 41
+	firstProbeCard   cardID = 1 << 42
+	firstTimedCard   cardID = 1 << 43
 )
 
 // field is one key of a card.
@@ -48,6 +49,9 @@ func (k keyID) isAbsent() bool { return k.getField() == tokenField && k.getCard(
 // keyPrefix separates every key of the workload from the application's. It is outside the hash tag.
 const keyPrefix = "leasekv:bench:"
 
+// ProbeKeyPattern matches the keys of the freeze probe. Their names contain the run ID, so each is written only once.
+const ProbeKeyPattern = keyPrefix + "*:probe-*:freeze"
+
 // appendPrefix appends the part that the card's keys share, which ends with the hash tag.
 func (c cardID) appendPrefix(buffer []byte) []byte {
 	return append(strconv.AppendUint(append(buffer, keyPrefix+"{card:"...), uint64(c), 10), '}')
@@ -59,7 +63,11 @@ func (c cardID) getSlot() topology.Slot {
 }
 
 func (k keyID) appendName(buffer []byte, runID uint64) []byte {
-	buffer = append(append(k.getCard().appendPrefix(buffer), ':'), fieldNames[k.getField()]...)
+	buffer = append(k.getCard().appendPrefix(buffer), ':')
+	if k.getCard() >= firstProbeCard {
+		buffer = append(strconv.AppendUint(append(buffer, "probe-"...), runID, 36), ':')
+	}
+	buffer = append(buffer, fieldNames[k.getField()]...)
 	if k.getField() == counterField {
 		buffer = strconv.AppendUint(buffer, runID, 36)
 	}

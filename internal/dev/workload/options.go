@@ -80,6 +80,8 @@ type Profile struct {
 	HotWriteRate float64 `json:"hot_write_rate"`
 	// IsHotCounter makes the hot writes INCRBY of a counter that the card's checks read too, instead of SET.
 	IsHotCounter bool `json:"is_hot_counter"`
+	// TimedFreezeRate is the rate of freezes for which every site is polled until it no longer returns the old value.
+	TimedFreezeRate float64 `json:"timed_freeze_rate"`
 	// IsRouted sends checks and writes as the Go client does, with hedging, retries and fallback to other sites. Otherwise
 	// each goes to one node, once, so that every failure and every reply of a node shows.
 	IsRouted bool `json:"is_routed"`
@@ -227,6 +229,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("key count %d exceeds %d", o.KeyCount, maxKeyCount)
 	case !(o.ControlShare >= 0 && o.ControlShare <= 1):
 		return fmt.Errorf("control share %v is not in [0, 1]", o.ControlShare)
+	case !(o.TimedFreezeRate >= 0 && o.TimedFreezeRate <= maxTimedFreezeRate):
+		return fmt.Errorf("timed freeze rate %v is not in [0, %v]", o.TimedFreezeRate, maxTimedFreezeRate)
 	case o.Distribution != Zipf && o.Distribution != Uniform:
 		return fmt.Errorf("distribution %q is not zipf or uniform", o.Distribution)
 	case !slices.Contains([]ValueSizes{StandardValues, SmallValues, MixedValues, CardValues, EncryptedCardValues}, o.ValueSizes):

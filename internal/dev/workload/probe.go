@@ -14,9 +14,8 @@ import (
 
 const (
 	probeSpacing     = 100 * time.Millisecond // Between the probes of the whole cluster.
-	probeKeyCount    = 16                     // Per site, so that the probes cover several ranges.
 	probeGracePeriod = 2 * time.Second
-	probeVersion     = 1
+	probeVersion     = 2
 )
 
 // probeMessage tells the reader which value was just acknowledged. The reply is one history.Outcome.
@@ -58,44 +57,44 @@ func (g *generator) startProbes(ctx context.Context, group *errgroup.Group) erro
 			return nil
 		})
 	}
+	var siteIndexes []int
 	for siteIndex, site := range g.sites {
 		if site != nil {
+			siteIndexes = append(siteIndexes, siteIndex)
 			group.Go(func() error {
 				g.runProbe(ctx, siteIndex)
 				return nil
 			})
 		}
 	}
+	g.startTimedFreezes(ctx, group, siteIndexes)
 	return nil
 }
 
-// runProbe writes a freeze flag, and has it read at the farthest site as soon as it is acknowledged. Each key has one
-// sequential writer, so the read must return exactly that value, and no clock is involved.
+// runProbe writes a freeze flag, and has it read at the farthest site as soon as it is acknowledged. Each key is written
+// once, so the read must return exactly that value, and no clock is involved.
 func (g *generator) runProbe(ctx context.Context, siteIndex int) {
 	firstCard := firstProbeCard + cardID(siteIndex)<<24
 	nextTime := g.startTime + probeSpacing*time.Duration(siteIndex)
-	statistics := &g.statistics[siteIndex]
 	for sequence := 0; nextTime < g.startTime+g.options.Duration && g.sleepUntil(ctx, nextTime); sequence++ {
-		key, writeTime := (firstCard + cardID(sequence%probeKeyCount)).getKey(freezeField), g.getTime()
-		write := g.executeRequest(request{command: setCommand, siteIndex: siteIndex, key: key})
-		readTime := g.getTime()
-		switch write.outcome {
-		case history.Succeeded:
-			readerIndex := g.options.findSite(g.options.Sites[siteIndex].FarthestSite)
+		key := (firstCard + cardID(sequence)).getKey(freezeField)
+		if write := g.writeProbe(siteIndex, key); write.outcome == history.Succeeded {
+			readTime, readerIndex := g.getTime(), g.options.findSite(g.options.Sites[siteIndex].FarthestSite)
 			if readerIndex < 0 {
 				readerIndex = (siteIndex + 1 + sequence) % len(g.sites)
 			}
 			outcome := g.requestProbeRead(ctx, readerIndex, probeMessage{probeVersion, g.runID, key, write.value})
-			statistics.addLatency(probeReadLatency, g.getTime()-readTime, outcome == history.Succeeded)
-			if outcome != history.Succeeded {
-				firstCard += probeKeyCount // The read may still be running, and must not see the next write.
-			}
-		case history.Indeterminate:
-			firstCard += probeKeyCount // The write may still take effect, after the next one.
+			g.statistics[siteIndex].addLatency(probeReadLatency, g.getTime()-readTime, outcome == history.Succeeded)
 		}
-		statistics.addLatency(probeWriteLatency, readTime-writeTime, write.outcome == history.Succeeded)
 		nextTime = max(nextTime+probeSpacing*time.Duration(len(g.sites)), g.getTime())
 	}
+}
+
+func (g *generator) writeProbe(siteIndex int, key keyID) completion {
+	writeTime := g.getTime()
+	write := g.executeRequest(request{command: setCommand, siteIndex: siteIndex, key: key})
+	g.statistics[siteIndex].addLatency(probeWriteLatency, g.getTime()-writeTime, write.outcome == history.Succeeded)
+	return write
 }
 
 func (g *generator) readProbe(siteIndex int, message probeMessage) history.Outcome {

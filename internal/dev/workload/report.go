@@ -26,6 +26,8 @@ type Report struct {
 
 	ProbeWrites Latency `json:"probe_writes"` // The time for a freeze to be acknowledged.
 	ProbeReads  Latency `json:"probe_reads"`  // From that acknowledgement to the reply at the farthest site.
+	// LastOldValue is the time from the command of a timed freeze until no site returns the old value.
+	LastOldValue Latency `json:"last_old_value"`
 
 	Nodes            []NodeUsage `json:"nodes"` // Without those that restarted or did not answer.
 	Voters           GroupUsage  `json:"voters"`
@@ -132,6 +134,7 @@ func newReport(result *Result, resultCount int) *Report {
 	report.WorstSite.Timeline = nil
 	report.ProbeWrites = total.Latencies[probeWriteLatency].summarizeLatency()
 	report.ProbeReads = total.Latencies[probeReadLatency].summarizeLatency()
+	report.LastOldValue = summarizeFreezeDelays(total.FreezeDelays)
 	report.Lateness = report.Total.Lateness
 	report.TakenOverCount, report.Overload = total.TakenOverCount, newOverloadReport(&result.Profile, &total)
 

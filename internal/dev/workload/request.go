@@ -35,6 +35,7 @@ type request struct {
 	isBulk        bool
 	isMeasured    bool
 	isOverload    bool
+	isPoll        bool
 	isTakenOver   bool // The request belongs to the share of a machine that has failed.
 	siteIndex     int
 	node          *nodeClient // Set by sendRequest, unless the request is routed.
@@ -94,6 +95,8 @@ func (g *generator) sendRequest(r request, expectedValue []byte) {
 		class = preloadClass
 	} else if r.isBulk {
 		class = bulkClass
+	} else if r.isPoll {
+		class = pollClass
 	}
 	payload := payloadPool.Get().(*[]byte)
 	*payload = g.appendCommand((*payload)[:0], r, expectedValue, false)
@@ -240,6 +243,9 @@ func (g *generator) recordReads(r request, response *protocol.Reply, now time.Du
 			element = &response.Elements[offset]
 		}
 		version, err := decodeValue(element, g.runID, key)
+		if r.isPoll && element.Kind == protocol.KindNull { // The history has this read as one of the initial value.
+			err = nil
+		}
 		if err == nil && g.hasLoadedAllKeys && key.getCard() < g.traffic.cardCount && !key.isAbsent() && version.runID != g.runID && version != g.getLoadVersion() {
 			err = errors.New("stale read or lost write: the value is neither that of the preload nor one of this run")
 		}

@@ -29,6 +29,8 @@ type siteStatistics struct {
 	Outcomes  Outcomes
 	Timeline  []bucketStatistics
 	Overload  overloadStatistics
+	// FreezeDelays has the time until the last old value for each timed freeze, at the sites of one process.
+	FreezeDelays []time.Duration
 	// TakenOverCount counts the requests that were sent for a failed machine.
 	TakenOverCount            uint64
 	HedgeCount, FallbackCount int64
@@ -66,6 +68,9 @@ func (s *siteStatistics) merge(other *siteStatistics) {
 	s.Outcomes.MismatchCount += other.Outcomes.MismatchCount
 	s.Outcomes.ViolationCount += other.Outcomes.ViolationCount
 	s.Overload.merge(other.Overload)
+	for number, delay := range other.FreezeDelays {
+		s.raiseFreezeDelay(number, delay)
+	}
 	s.TakenOverCount += other.TakenOverCount
 	s.HedgeCount += other.HedgeCount
 	s.FallbackCount += other.FallbackCount

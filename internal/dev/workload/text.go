@@ -87,6 +87,10 @@ func (r *Report) formatFindings() string {
 	fmt.Fprintf(&text, "Freeze probe: %d writes (%d failed), p50 %v ms, p99 %v ms; %d reads at the farthest site (%d failed), p50 %v ms, p99 %v ms\n",
 		r.ProbeWrites.Count, r.ProbeWrites.FailureCount, r.ProbeWrites.P50, r.ProbeWrites.P99,
 		r.ProbeReads.Count, r.ProbeReads.FailureCount, r.ProbeReads.P50, r.ProbeReads.P99)
+	if last := r.LastOldValue; last.Count > 0 {
+		fmt.Fprintf(&text, "Last old value at any site: %d freezes (%d failed), p50 %v ms, p99 %v ms after the command; the reply comes after p50 %v ms\n",
+			last.Count, last.FailureCount, last.P50, last.P99, r.ProbeWrites.P50)
+	}
 	fmt.Fprintf(&text, "Generator: %.2f cores; sends were late by p50 %v ms, p99 %v ms, p99.9 %v ms, max %v ms\n",
 		r.GeneratorCores, r.Lateness.P50, r.Lateness.P99, r.Lateness.P999, r.Lateness.Max)
 	if r.MissingResultCount > 0 {

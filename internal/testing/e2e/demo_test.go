@@ -38,13 +38,13 @@ func TestDemoRefusesFrozenCard(t *testing.T) { requireSuccessfulDemo(t, executab
 func requireSuccessfulDemo(t *testing.T, binaryPath string) {
 	t.Helper()
 	output, err := runDemo(t, binaryPath, "")
-	if err != nil || strings.Count(output, "charge REFUSED") != 3 || strings.Count(output, ": 0 violations") != 2 {
+	if err != nil || strings.Count(output, "charge REFUSED") != 3 || strings.Count(output, ": 0 violations") != 2 || !strings.Contains(output, "old value") {
 		t.Fatalf("error = %v, expected 3 refused charges and 2 runs without violations:\n%s", err, output)
 	}
 }
 
 func TestDemoCleansUpOnInterrupt(t *testing.T) {
-	if output, err := runDemo(t, executable, "3. "); err == nil || !strings.Contains(output, "interrupt") || strings.Contains(output, "\n4. ") {
-		t.Fatalf("error = %v, expected the demo to end in step 3 and name the signal:\n%s", err, output)
+	if output, err := runDemo(t, executable, "2. "); err == nil || !strings.Contains(output, "interrupt") || strings.Contains(output, "\n3. ") {
+		t.Fatalf("error = %v, expected the demo to end in step 2 and name the signal:\n%s", err, output)
 	}
 }
