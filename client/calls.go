@@ -11,6 +11,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/redis/routing"
 )
 
 // RunCommand runs one command. Its error is also in the Result.
@@ -34,10 +35,14 @@ func (c *Client) Get(ctx context.Context, key string) ([]byte, error) {
 
 // GetMany returns the value of each key, or nil for one that is absent. It reads the keys of one hash tag atomically.
 func (c *Client) GetMany(ctx context.Context, keys ...string) ([][]byte, error) {
+	keyspace, err := c.locateKeys(keys)
+	if err != nil {
+		return nil, err
+	}
 	if len(keys) > maxFastKeyCount || !isOneSlot(keys) || slices.ContainsFunc(keys, func(key string) bool { return len(key) > protocol.MaxKeySize }) {
 		return c.getBySlot(ctx, keys)
 	}
-	call := c.acquireReadCall(hashSlot(keys[0]), 1, false)
+	call := c.acquireReadCall(routing.NewSlot(keyspace, hashSlot(keys[0])), 1, false)
 	defer c.releaseReadCall(call)
 	call.Commands = protocol.AppendBulk(protocol.AppendHeader(call.Commands, protocol.KindArray, 1+len(keys)), "MGET")
 	for _, key := range keys {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/routing"
 )
 
 // commandKind says how a command is sent.
@@ -26,6 +27,7 @@ type Command struct {
 	arguments []string
 	keys      []string
 	kind      commandKind
+	keyspace  topology.KeyspaceID // Set by resolveCommand.
 	// idKey is empty without WithID.
 	idKey     string
 	retention time.Duration
@@ -112,11 +114,11 @@ func (c Command) WithID(idKey string, retention time.Duration) Command {
 func (c Command) isWrite() bool { return c.kind >= kindPlainWrite || c.idKey != "" }
 
 // getSlot returns the slot of the first key. A command without keys uses its last argument as one.
-func (c Command) getSlot() topology.Slot {
+func (c Command) getSlot() routing.Slot {
 	if len(c.keys) == 0 {
-		return hashSlot(c.arguments[len(c.arguments)-1])
+		return routing.NewSlot(c.keyspace, hashSlot(c.arguments[len(c.arguments)-1]))
 	}
-	return hashSlot(c.keys[0])
+	return routing.NewSlot(c.keyspace, hashSlot(c.keys[0]))
 }
 
 func (c Command) getSize() (size int) {

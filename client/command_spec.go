@@ -19,8 +19,16 @@ type commandSpec struct {
 	firstKey, lastKey, keyStep int
 }
 
-// resolveCommand returns command with its kind and keys, or an error that wraps ErrRefused.
+// resolveCommand returns command with its kind, keys and keyspace, or an error that wraps ErrRefused.
 func (c *Client) resolveCommand(ctx context.Context, command Command) (Command, error) {
+	command, err := c.resolveKeys(ctx, command)
+	if err != nil {
+		return command, err
+	}
+	return c.assignKeyspace(command)
+}
+
+func (c *Client) resolveKeys(ctx context.Context, command Command) (Command, error) {
 	switch size := command.getSize(); {
 	case command.err != nil:
 		return command, newRefusal(command.err)
@@ -39,7 +47,7 @@ func (c *Client) resolveCommand(ctx context.Context, command Command) (Command, 
 		if err != nil {
 			return command, newRefusal(fmt.Errorf("seconds of ONCE: %w", err))
 		}
-		return c.resolveCommand(ctx, Command{arguments: arguments[onceArgumentCount:]}.WithID(arguments[1], time.Duration(seconds)*time.Second))
+		return c.resolveKeys(ctx, Command{arguments: arguments[onceArgumentCount:]}.WithID(arguments[1], time.Duration(seconds)*time.Second))
 	}
 	spec, err := c.loadSpec(ctx, name)
 	if err != nil {

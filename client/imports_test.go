@@ -10,7 +10,7 @@ import (
 )
 
 // The client shares with the server only the formats of commands, of cluster.toml, of credentials and of changes.
-const allowedPackages = `^(client|internal/(base/.*|redis/(protocol|routing|slotmap|glob|hashvalue)|cluster/(topology|config|security)|` +
+const allowedPackages = `^(client|internal/(base/.*|redis/(protocol|routing|residency|slotmap|glob|hashvalue)|cluster/(topology|config|security)|` +
 	`changestream|admin/adminhttp))$`
 
 func TestClientImportsNoPartOfTheServer(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/routing"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 //
 // The error is that of the first failed command, and wraps neither ErrRefused nor ErrUncertain: each Result has its own.
 func (c *Client) RunPipeline(ctx context.Context, commands ...Command) ([]Result, error) {
-	p := &pipeline{client: c, commands: slices.Clone(commands), results: make([]Result, len(commands)), indexesBySlot: make(map[topology.Slot][]int)}
+	p := &pipeline{client: c, commands: slices.Clone(commands), results: make([]Result, len(commands)), indexesBySlot: make(map[routing.Slot][]int)}
 	for index := range commands {
 		if p.commands[index], p.results[index].Err = c.resolveCommand(ctx, commands[index]); p.results[index].Err != nil {
 			continue
@@ -44,14 +44,14 @@ type pipeline struct {
 	client        *Client
 	commands      []Command
 	results       []Result
-	indexesBySlot map[topology.Slot][]int // Of the queued commands.
+	indexesBySlot map[routing.Slot][]int // Of the queued commands.
 }
 
 // runQueuedSlots combines the slots without a write that have the same holders.
 func (p *pipeline) runQueuedSlots(ctx context.Context) {
 	var groups errgroup.Group
 	groups.SetLimit(maxConcurrentGroupCount)
-	readIndexesByInterval := make(map[topology.Slot][]int)
+	readIndexesByInterval := make(map[routing.Slot][]int)
 	for slot, indexes := range p.indexesBySlot {
 		if slices.ContainsFunc(indexes, func(index int) bool { return p.commands[index].isWrite() }) {
 			groups.Go(func() error { p.runInOrder(ctx, indexes); return nil })
@@ -104,7 +104,7 @@ func (p *pipeline) selectBatch(indexes []int) (batch []Command) {
 func (c *Client) runBatch(ctx context.Context, commands []Command) ([]Result, error) {
 	switch {
 	case !slices.ContainsFunc(commands, Command.isWrite):
-		return c.runReads(ctx, commands[0].getSlot(), commands)
+		return c.runReads(ctx, getSharedSlot(commands), commands)
 	case len(commands) > 1:
 		return c.runWriteTransaction(ctx, commands, nil)
 	default:

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/routing"
 )
@@ -35,7 +34,7 @@ func newReadCall() *readCall {
 }
 
 // acquireReadCall returns a call to whose Commands the caller appends. releaseReadCall must follow.
-func (c *Client) acquireReadCall(slot topology.Slot, commandCount int, isSlow bool) *readCall {
+func (c *Client) acquireReadCall(slot routing.Slot, commandCount int, isSlow bool) *readCall {
 	call := c.readCalls.Get().(*readCall)
 	call.Identity, call.Slot, call.Commands, call.CommandCount, call.IsSlow = c.identity, slot, call.Commands[:0], commandCount, isSlow
 	return call
@@ -74,7 +73,7 @@ func (call *readCall) decodeNextReply() (err error) {
 }
 
 // runReads sends resolved commands to the nodes of slot, and returns one result for each.
-func (c *Client) runReads(ctx context.Context, slot topology.Slot, commands []Command) ([]Result, error) {
+func (c *Client) runReads(ctx context.Context, slot routing.Slot, commands []Command) ([]Result, error) {
 	keyCount := 0
 	for _, command := range commands {
 		keyCount += len(command.keys)
@@ -101,7 +100,7 @@ func (c *Client) runReads(ctx context.Context, slot topology.Slot, commands []Co
 }
 
 func (c *Client) runReadTransaction(ctx context.Context, commands []Command) ([]Result, error) {
-	results, err := c.runReads(ctx, commands[0].getSlot(), slices.Concat([]Command{NewCommand("MULTI")}, includeScriptSources(commands), []Command{NewCommand("EXEC")}))
+	results, err := c.runReads(ctx, getSharedSlot(commands), slices.Concat([]Command{NewCommand("MULTI")}, includeScriptSources(commands), []Command{NewCommand("EXEC")}))
 	if err != nil {
 		return nil, err
 	}

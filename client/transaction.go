@@ -13,7 +13,7 @@ import (
 // The results are nil if the transaction as a whole was refused or is uncertain. As in Redis, a command that fails when it
 // runs, such as an increment of text, does not undo the others. The error then wraps neither ErrRefused nor ErrUncertain.
 func (c *Client) RunTransaction(ctx context.Context, commands ...Command) ([]Result, error) {
-	return c.runTransaction(ctx, commands, nil)
+	return c.runTransaction(ctx, commands, Command{}, nil)
 }
 
 // RunWatchedTransaction calls prepare, which typically reads keys. It then runs the commands that prepare returns as a
@@ -44,17 +44,21 @@ func (c *Client) watchAndRun(ctx context.Context, keys []string, prepare func() 
 	if err != nil {
 		return nil, err
 	}
-	results, err = c.runTransaction(ctx, commands, reservation)
+	results, err = c.runTransaction(ctx, commands, watch, reservation)
 	isExecuted = results != nil || errors.Is(err, ErrConflict)
 	return results, err
 }
 
-func (c *Client) runTransaction(ctx context.Context, commands []Command, reservation *routing.Reservation) (results []Result, err error) {
+// runTransaction takes the WATCH that has preceded it on reservation, if that is not nil.
+func (c *Client) runTransaction(ctx context.Context, commands []Command, watch Command, reservation *routing.Reservation) (results []Result, err error) {
 	commands = slices.Clone(commands)
 	for index := range commands {
 		if commands[index], err = c.resolveCommand(ctx, commands[index]); err != nil {
 			return nil, err
 		}
+	}
+	if _, err := c.locateCommands(append([]Command{watch}, commands...)...); err != nil {
+		return nil, err
 	}
 	switch {
 	case len(commands) == 0:

@@ -52,7 +52,7 @@ func (c *Client) runWrite(ctx context.Context, commands []Command, isTransaction
 		client: c, commands: commands, isTransaction: isTransaction, idKeys: make([]string, len(commands)),
 		retention: timeout + idKeyMargin, done: make(chan error, 1),
 	}
-	call.Write = routing.Write{Identity: c.identity, Slot: commands[0].getSlot(), Deadline: now.Add(timeout), Operation: call, Reservation: reservation}
+	call.Write = routing.Write{Identity: c.identity, Slot: getSharedSlot(commands), Deadline: now.Add(timeout), Operation: call, Reservation: reservation}
 	if wrapsAll := c.wrapsAllWrites.Load(); wrapsAll || call.gainsFromIDKeys() {
 		call.createIDKeys()
 	}

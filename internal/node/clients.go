@@ -25,7 +25,7 @@ func (s *server) createClientServer() (func() error, error) {
 	scanner := &keyscan.Scanner{Node: s, Self: s.self, Store: s.store, Connector: s.getConnector()}
 	s.adminRoutes = append(s.adminRoutes, scanner.ListRoutes()...)
 	options := resp.Options{
-		NodeID: s.self.ID, Version: s.options.Version, KeyScanner: keyscan.NewLimitedScanner(scanner, s.getMaxUntrustedConnections()/2), RecordLocalRead: s.latencies.reads.Record,
+		NodeID: s.self.ID, Site: s.self.Site, Version: s.options.Version, KeyScanner: keyscan.NewLimitedScanner(scanner, s.getMaxUntrustedConnections()/2), RecordLocalRead: s.latencies.reads.Record,
 		MaxTotalMemory: int(s.capacity.limits.GetScalableMemoryBytes() / 8), MaxConnections: int(s.capacity.limits.GetBaseMemoryBytes() / memoryPerConnection),
 		GetClusterClientAddress: s.options.Config.GetClusterClientAddress, GetUsage: s.getUsage, CheckServing: s.checkServing, IsRestarted: s.hadClusterID,
 		CursorTags: s.loadCursorTags(), SaveCursorTags: s.saveCursorTags, RecordDelayedRead: s.recordDelayedRead, AreSettingsConfirmed: s.areSettingsConfirmed,

@@ -16,7 +16,6 @@ import (
 
 	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/changestream"
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/routing"
 )
@@ -72,6 +71,7 @@ type Writer struct {
 	cancel   context.CancelCauseFunc
 	stopped  chan struct{}
 	identity routing.Identity
+	router   *routing.Router
 	sender   *routing.Writer
 	limiter  *rate.Limiter
 
@@ -95,6 +95,7 @@ func connectWriter(ctx context.Context, options changestream.Options, maxRate ui
 	identity := routing.Identity{UserName: options.Access.UserName, Password: options.Access.Password, IsLowPriority: true}
 	routerOptions := routing.Options{
 		Cluster: options.Config.Cluster, Site: options.Site, SiteCount: maxSiteCount, GetProbeIdentity: func() routing.Identity { return identity },
+		ReachesAllKeyspaces: options.Site == "",
 	}
 	if options.Access.TLSConfig != nil {
 		routerOptions.GetTLSConfig = func() (*tls.Config, error) { return options.Access.TLSConfig, nil }
@@ -112,7 +113,7 @@ func connectWriter(ctx context.Context, options changestream.Options, maxRate ui
 		return rate.NewLimiter(cmp.Or(rate.Limit(maxRate), rate.Inf), int(1+maxRate/burstsPerSecond))
 	}
 	w := &Writer{
-		stopped: make(chan struct{}), identity: identity, limiter: newLimiter(100), lastWrites: make(map[uint64]*pendingWrite),
+		stopped: make(chan struct{}), identity: identity, router: router, limiter: newLimiter(100), lastWrites: make(map[uint64]*pendingWrite),
 		// Attempts accumulate during an outage, so they need a limiter of their own.
 		sender: routing.NewWriter(router, routing.WriterOptions{AttemptLifetime: attemptLifetime, UsesAllSites: options.Site == "", AttemptLimiter: newLimiter(20)}),
 	}
@@ -132,8 +133,13 @@ func (w *Writer) Submit(record changestream.Record, operation Operation) error {
 	if err := w.limiter.Wait(w.ctx); err != nil {
 		return cmp.Or(context.Cause(w.ctx), err)
 	}
+	slot, err := w.router.LocateKey(record.Key)
+	if err != nil {
+		w.cancel(err)
+		return err
+	}
 	write := &pendingWrite{writer: w, operation: operation, keyHash: xxh3.Hash(record.Key), size: len(record.Key) + len(record.Value) + operationOverhead}
-	write.Write = routing.Write{Identity: w.identity, Slot: topology.HashSlot(record.Key), Operation: write}
+	write.Write = routing.Write{Identity: w.identity, Slot: slot, Operation: write}
 	isFirstOfKey, err := w.admitWrite(write)
 	if isFirstOfKey {
 		w.sender.StartWrite(&write.Write)
@@ -217,7 +223,7 @@ func (p *pendingWrite) HandleReply(encoded []byte, mayHaveRun bool) (isAccepted 
 	var reply protocol.Reply
 	if err := reply.Decode(encoded); err != nil {
 		w.cancel(err)
-	} else if reply.HasErrorCode("OOM", "NOAUTH") || isUserRefusal(encoded) {
+	} else if reply.HasErrorCode("OOM", "NOAUTH", "WRONGSITE") || isUserRefusal(encoded) {
 		w.cancel(fmt.Errorf("the cluster refuses the writes: %s", reply.Data))
 	} else if !p.operation.HandleReply(&reply, mayHaveRun) {
 		return false

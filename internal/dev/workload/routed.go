@@ -63,7 +63,7 @@ func (g *generator) connectRoutedSite(site Site) (_ *routedSite, err error) {
 }
 
 func (s *routedSite) sendRequest(r request, expectedValue []byte) {
-	g, slot := s.generator, r.key.getCard().getSlot()
+	g, slot := s.generator, routing.Slot(r.key.getCard().getSlot())
 	if r.command.isRead() {
 		read := s.reads.Get().(*routedRead)
 		read.request, read.Commands = r, g.appendCommand(read.Commands[:0], r, nil, false)

@@ -4,6 +4,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/residency"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
@@ -25,7 +26,7 @@ func (e *Engine) isOutsideKeyspace() bool {
 
 // checkResidency returns an error reply unless the keys of request share a keyspace that this site may serve.
 func (e *Engine) checkResidency(request *command.Request) error {
-	return command.CheckResidency(e.cluster, e.site, request.Keys)
+	return residency.CheckRequest(e.cluster, e.site, request.Keys)
 }
 
 // residentNetwork is the network of a regional keyspace's engine. It drops the messages that may have keys or values

@@ -35,8 +35,8 @@ type copyReader struct {
 // readRange calls read while the store has a complete copy of the range with every acknowledged write. The
 // records that passed covers have expired.
 func (r *copyReader) readRange(ctx context.Context, rangeID topology.RangeID, read func(passed rangelog.Seal) error) error {
-	if rangeCount := r.Node.GetCluster().RangeCount; int(r.end) > rangeCount {
-		return fmt.Errorf("end range is %d, expected at most range_count %d", r.end, rangeCount)
+	if rangeCount := r.Node.GetCluster().CountAllRanges(); int(r.end) > rangeCount {
+		return fmt.Errorf("end range is %d, expected at most the number of ranges, %d", r.end, rangeCount)
 	}
 	barrier, isCreated := r.barriers[rangeID]
 	if !isCreated {

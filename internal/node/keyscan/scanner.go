@@ -130,7 +130,7 @@ func (s *Scanner) ScanKeys(ctx context.Context, position uint64, end topology.Ra
 // It returns none if another node serves the range, because all are down.
 func (s *Scanner) listHolders(cluster *topology.Cluster, rangeID topology.RangeID) []topology.NodeID {
 	holders := cluster.GetHolders(s.Self.Site, rangeID)
-	index := slices.Index(holders, s.Node.GetSlotMap().ServingNodes[rangeID])
+	index := slices.Index(holders, s.Node.GetSlotMap().ServingNodes[cluster.GetGlobalRange(rangeID)])
 	if index < 0 {
 		return nil
 	}

@@ -5,6 +5,7 @@ package slotmonitor
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -82,6 +83,8 @@ type updater struct {
 	peers    peerMonitors
 	view     slotmap.SiteView
 	canServe bool
+	// regionalCanServe is immutable.
+	regionalCanServe []bool
 }
 
 func (u *updater) updateSlotMap(ctx context.Context) {
@@ -95,15 +98,29 @@ func (u *updater) updateSlotMap(ctx context.Context) {
 	if view.Health = u.health.UpdateHealth(time.Now()); u.monitor.IsStopping() {
 		view.Health = slotmap.Down
 	}
-	canServe := view.Health < slotmap.Unleased || view.Health == slotmap.Unleased && u.health.HasMostLeases()
+	canServe := view.Health < slotmap.Unleased || view.Health == slotmap.Unleased && u.health.HasMostLeases(0)
 	if u.options.Node.IsExcluded() {
 		view.Health, canServe = max(view.Health, slotmap.Unleased), false
 	}
-	if view.Cluster == u.view.Cluster && view.Health == u.view.Health && canServe == u.canServe && maps.Equal(view.Heartbeats, u.view.Heartbeats) {
+	regionalCanServe := u.checkKeyspaces(view.Cluster, canServe)
+	if view.Cluster == u.view.Cluster && view.Health == u.view.Health && canServe == u.canServe && slices.Equal(regionalCanServe, u.regionalCanServe) &&
+		maps.Equal(view.Heartbeats, u.view.Heartbeats) {
 		return
 	}
-	u.view, u.canServe = view, canServe
+	u.view, u.canServe, u.regionalCanServe = view, canServe, regionalCanServe
 	assignment := view.AssignRanges()
-	u.monitor.slotMap.Store(&resp.SlotMap{Assignment: assignment, CanServe: canServe})
+	u.monitor.slotMap.Store(&resp.SlotMap{Assignment: assignment, CanServe: canServe, RegionalCanServe: regionalCanServe})
 	u.monitor.publishHeartbeat(slotmap.Heartbeat{Health: view.Health, Claims: assignment.ListClaims(u.options.Self.ID)})
+}
+
+// checkKeyspaces returns SlotMap.RegionalCanServe. A node forwards a keyspace of other sites as long as it serves the global one.
+func (u *updater) checkKeyspaces(cluster *topology.Cluster, canServeGlobal bool) (canServe []bool) {
+	for index, keyspace := range cluster.Keyspaces {
+		if first, _ := cluster.GetKeyspaceRanges(topology.KeyspaceID(index + 1)); keyspace.HasSite(u.options.Self.Site) {
+			canServe = append(canServe, !u.monitor.IsStopping() && u.options.Node.IsReady() && u.health.HasMostLeases(first))
+		} else {
+			canServe = append(canServe, keyspace.AllowsForwarding && canServeGlobal)
+		}
+	}
+	return canServe
 }

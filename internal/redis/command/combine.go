@@ -13,7 +13,8 @@ func (r *Request) IsEqual(other *Request) bool { return bytes.Equal(r.encoded, o
 
 // CanCombine reports whether one transaction can hold the commands of both requests.
 func CanCombine(first, second *Request) bool {
-	return first.isQueueable() && second.isQueueable() && first.Slot == second.Slot && first.protocol == second.protocol && first.User == second.User
+	return first.isQueueable() && second.isQueueable() && first.Slot == second.Slot && first.Keyspace == second.Keyspace &&
+		first.protocol == second.protocol && first.User == second.User
 }
 
 // isQueueable is false for a script, because the scripts of a transaction share one step limit.

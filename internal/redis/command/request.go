@@ -50,6 +50,8 @@ type Request struct {
 
 	// User is the name of the client's user, or empty. Only AppendWithUser encodes it.
 	User string
+	// Keyspace is set only by the connection that submits the request. It is not a part of the wire form.
+	Keyspace topology.KeyspaceID
 	// Priority is not a part of the wire form.
 	Priority Priority
 	// IsUrgent lets a write pass those of other connections and slots, within a reserved rate. It is not a part of the wire form.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/routing"
 )
 
 // maxSerialWriteCount bounds the write latencies for which a request in bulk mode waits behind others of its slot.
@@ -17,9 +17,9 @@ const maxSerialWriteCount = 4
 type bulkQueues struct {
 	// keyCounts has the number of unanswered uses of each key hash, and costs the sum of bulkEntry.cost in each slot.
 	keyCounts counterMap[uint64]
-	costs     counterMap[topology.Slot]
+	costs     counterMap[routing.Slot]
 	// lastSlot is that of the last request that has repeated a key.
-	lastSlot topology.Slot
+	lastSlot routing.Slot
 }
 
 // bulkEntry is the part of one request in bulkQueues.
@@ -57,7 +57,7 @@ func (q *bulkQueues) addRequest(r request) (entry bulkEntry) {
 
 func (q *bulkQueues) removeRequest(r request) { q.addCounts(r.slot, r.bulkEntry, -1) }
 
-func (q *bulkQueues) addCounts(slot topology.Slot, entry bulkEntry, sign int) {
+func (q *bulkQueues) addCounts(slot routing.Slot, entry bulkEntry, sign int) {
 	for _, hash := range entry.keyHashes {
 		q.keyCounts.addCount(hash, sign)
 	}

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/resp"
@@ -39,7 +38,7 @@ type clientState struct {
 	transaction        *transaction
 	// watchLink is the link whose node knows the watched keys, or nil.
 	watchLink      *link
-	watchedSlot    topology.Slot
+	watchedSlot    routing.Slot
 	hasWatchFailed bool
 }
 

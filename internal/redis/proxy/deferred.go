@@ -31,7 +31,7 @@ func (s *session) deferReads(unanswered []request, successors deferredReads) {
 	if len(requests) == 0 {
 		return
 	}
-	if slot := requests[0].slot; slot != noSlot {
+	if slot := requests[0].slot; hasKeys(slot) {
 		s.slots[slot] = slotState{batch: &readBatch{isResumed: true}}
 	}
 	index, _ := slices.BinarySearchFunc(s.deferred, requests[0].call.sequence, func(d deferredReads, sequence uint64) int {

@@ -8,7 +8,9 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/redis/residency"
 	"github.com/leasekv/leasekv/internal/redis/resp"
+	"github.com/leasekv/leasekv/internal/redis/routing"
 )
 
 // handlers has the commands that are not simply forwarded. A handler adds one call, or returns an error reply.
@@ -75,39 +77,65 @@ func (s *session) dispatchCommand(arguments [][]byte) error {
 	case handlers[spec.Name] != nil:
 		return handlers[spec.Name](s, arguments)
 	}
-	slot, isWrite := getSlot(spec, arguments), spec.Flags&command.FlagWrite != 0
-	if spec.Flags&command.FlagSplit == 0 || !slices.ContainsFunc(arguments[2:], func(key []byte) bool { return topology.HashSlot(key) != slot }) {
+	slot, err := s.locateCommand(spec, arguments)
+	if err != nil {
+		return err
+	}
+	isWrite := spec.Flags&command.FlagWrite != 0
+	if spec.Flags&command.FlagSplit == 0 || !slices.ContainsFunc(arguments[2:], func(key []byte) bool { return topology.HashSlot(key) != slot.GetHashSlot() }) {
 		s.submitRequest(request{call: s.addCall(1, nil), slot: slot, payload: appendCommand(nil, arguments), isWrite: isWrite}, nil)
 		return nil
 	}
-	if isWrite && s.identity.UserName != "" && !s.checkPermissions(arguments) {
+	if isWrite && s.identity.UserName != "" && !s.checkPermissions(slot.GetKeyspace(), arguments) {
 		return nil
 	}
 	parts, merge := resp.SplitBySlot(spec, arguments)
 	added := s.addCall(len(parts), merge)
 	for index, part := range parts {
-		s.submitRequest(request{call: added, index: index, slot: getSlot(spec, part), payload: appendCommand(nil, part), isWrite: isWrite}, nil)
+		s.submitRequest(request{call: added, index: index, slot: getSlot(slot.GetKeyspace(), spec, part), payload: appendCommand(nil, part), isWrite: isWrite}, nil)
 	}
 	return nil
 }
 
 // checkPermissions lets a node check all keys of a write that is about to be split, by queueing and discarding it.
 // If the node refuses it, that is the command's reply.
-func (s *session) checkPermissions(arguments [][]byte) (isAllowed bool) {
+func (s *session) checkPermissions(keyspace topology.KeyspaceID, arguments [][]byte) (isAllowed bool) {
 	check := s.addCall(1, func(replies [][]byte) []byte { return bytes.TrimPrefix(replies[0], []byte(command.ReplyOK)) })
 	payload := protocol.AppendCommand(nil, s.getOrigin().BuildCommand()...)
 	payload = protocol.AppendCommand(payload, "CLIENT", "DEADLINE", "1") // For require_deadline. It does not affect reads.
 	payload = protocol.AppendCommand(appendCommand(protocol.AppendCommand(payload, "MULTI"), arguments), "DISCARD")
-	s.submitRequest(request{call: check, slot: noSlot, payload: payload, skippedCount: 4, isDryRun: true}, nil)
+	s.submitRequest(request{call: check, slot: getKeylessSlot(keyspace), payload: payload, skippedCount: 4, isDryRun: true}, nil)
 	return s.waitForSuccess(check)
 }
 
 // getSlot returns the slot of the first key. If other keys of an atomic command have other slots, the node refuses it.
-func getSlot(spec *command.Spec, arguments [][]byte) topology.Slot {
+func getSlot(keyspace topology.KeyspaceID, spec *command.Spec, arguments [][]byte) routing.Slot {
 	if spec.FirstKey == 0 {
 		return noSlot
 	}
-	return topology.HashSlot(arguments[spec.FirstKey])
+	return routing.NewSlot(keyspace, topology.HashSlot(arguments[spec.FirstKey]))
+}
+
+// getKeylessSlot returns noSlot for a command that only the sites of keyspace may get.
+func getKeylessSlot(keyspace topology.KeyspaceID) routing.Slot {
+	return routing.NewSlot(keyspace, noSlot.GetHashSlot())
+}
+
+// locateCommand is getSlot. It refuses a command whose keys could otherwise reach a site outside their keyspace.
+func (s *session) locateCommand(spec *command.Spec, arguments [][]byte) (routing.Slot, error) {
+	locator := s.proxy.router.NewLocator()
+	if locator.Cluster != nil {
+		spec.LocateKeys(&locator, arguments)
+	}
+	return getSlot(locator.Keyspace, spec, arguments), s.proxy.router.CheckKeyspace(&locator)
+}
+
+// checkSameKeyspace returns an error if both slots have keys, of different keyspaces.
+func (s *session) checkSameKeyspace(first, second routing.Slot) error {
+	if !hasKeys(first) || !hasKeys(second) || first.GetKeyspace() == second.GetKeyspace() {
+		return nil
+	}
+	return residency.NewCrossKeyspaceError(s.proxy.router.NewLocator().Cluster, first.GetKeyspace(), second.GetKeyspace())
 }
 
 // forwardCommand sends a command that has no keys and no effect. convert, if not nil, changes a reply that is no error.
@@ -124,10 +152,16 @@ func (s *session) forwardCommand(arguments [][]byte, convert func(reply []byte) 
 
 // queryKeyspace runs a command on all slots after the connection's earlier commands, and before its later ones, as a node does.
 func (s *session) queryKeyspace(arguments [][]byte) error {
+	keyspace, err := s.proxy.router.LocateScan(arguments)
+	if err != nil {
+		return err
+	}
 	if s.waitUntil(func() bool { return len(s.calls.elements) == 0 }) && s.isBulkMode() {
 		s.receivedAt = time.Now()
 	}
-	s.waitForSuccess(s.forwardCommand(arguments, nil))
+	query := s.addCall(1, nil)
+	s.submitRequest(request{call: query, slot: getKeylessSlot(keyspace), payload: appendCommand(nil, arguments)}, nil)
+	s.waitForSuccess(query)
 	s.receivedAt = time.Now()
 	return nil
 }

@@ -19,7 +19,9 @@ import (
 // ordered requests on one link, whose node keeps their order. A request that fits neither waits until the slot has none.
 
 // noSlot is the slot of the commands without keys, which have no order.
-const noSlot topology.Slot = topology.SlotCount
+const noSlot routing.Slot = topology.SlotCount
+
+func hasKeys(slot routing.Slot) bool { return slot.GetHashSlot() != noSlot.GetHashSlot() }
 
 // requestOverhead approximates the bytes of bookkeeping for one request.
 const requestOverhead = 512
@@ -28,7 +30,7 @@ const requestOverhead = 512
 type request struct {
 	call  *call
 	index int // In call.replies.
-	slot  topology.Slot
+	slot  routing.Slot
 	// payload has the encoded commands. The reply to the last answers the request, and skippedCount precede it.
 	payload      []byte
 	skippedCount int
@@ -52,7 +54,7 @@ type slotState struct {
 }
 
 type ordering struct {
-	slots map[topology.Slot]slotState
+	slots map[routing.Slot]slotState
 	// peakSlotCount is the largest size of slots so far, since a map never shrinks.
 	peakSlotCount int
 	// links has the session's links that accept further requests.
@@ -63,7 +65,7 @@ type ordering struct {
 	deferred     []deferredReads
 	resumedCount int
 	// uncertainCalls has the last call of each slot that got UNCERTAIN, from the proxy or from a node.
-	uncertainCalls map[topology.Slot]uncertainCall
+	uncertainCalls map[routing.Slot]uncertainCall
 	// mayHaveBacklog is set if the next input may have been waiting in the socket.
 	mayHaveBacklog bool
 	abandonment    resp.AbandonmentDetector
@@ -100,7 +102,7 @@ func (s *session) startInput(inputWait time.Duration, isBufferFull bool) {
 			s.uncertainCalls[slot] = uncertain
 		default:
 			if delete(s.uncertainCalls, slot); len(s.uncertainCalls) == 0 {
-				s.uncertainCalls = make(map[topology.Slot]uncertainCall)
+				s.uncertainCalls = make(map[routing.Slot]uncertainCall)
 			}
 		}
 	}
@@ -111,7 +113,7 @@ func (s *session) startInput(inputWait time.Duration, isBufferFull bool) {
 // releaseIdleMemory follows the reply to the last unanswered call.
 func (s *session) releaseIdleMemory() {
 	if s.deferred = nil; s.peakSlotCount > maxRetainedCount {
-		s.slots, s.peakSlotCount = make(map[topology.Slot]slotState), 0
+		s.slots, s.peakSlotCount = make(map[routing.Slot]slotState), 0
 	}
 }
 
@@ -130,7 +132,7 @@ func (s *session) detachLink(l *link) {
 	}
 }
 
-func (s *session) selectOrderedNode(slot topology.Slot, tried []*routing.Node) *routing.Node {
+func (s *session) selectOrderedNode(slot routing.Slot, tried []*routing.Node) *routing.Node {
 	return s.proxy.router.SelectOrderedNode(slot, tried)
 }
 
@@ -142,7 +144,7 @@ func (s *session) submitRequest(r request, required *link) {
 	s.peakSlotCount = max(s.peakSlotCount, len(s.slots))
 	r.call.memorySize += len(r.payload) + requestOverhead
 	s.addMemoryUsage(len(r.payload) + requestOverhead)
-	if r.slot != noSlot && !s.hasPipelinedWrite {
+	if hasKeys(r.slot) && !s.hasPipelinedWrite {
 		if last := s.lastKeyRequest; last.call != nil && last.call != r.call {
 			s.hasPipelinedWrite = last.isWrite || r.isWrite
 		}
@@ -208,7 +210,7 @@ func (s *session) sendOrdered(a *attempt, l *link) {
 	l.sendAttempt(a)
 }
 
-func (s *session) removeOrdered(slot topology.Slot) {
+func (s *session) removeOrdered(slot routing.Slot) {
 	if state := s.slots[slot]; state.orderedCount == 1 {
 		delete(s.slots, slot)
 	} else {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/routing"
@@ -42,10 +41,10 @@ func (s *session) addToBatch(r request) {
 	b.addRequest(r)
 }
 
-func (s *session) openBatch(slot topology.Slot) *readBatch {
+func (s *session) openBatch(slot routing.Slot) *readBatch {
 	b := new(readBatch)
-	b.read.Identity, b.read.Slot, b.read.IsSlow, b.read.Relay = s.identity, slot, slot == noSlot, b
-	if s.openBatches = append(s.openBatches, b); slot != noSlot {
+	b.read.Identity, b.read.Slot, b.read.IsSlow, b.read.Relay = s.identity, slot, !hasKeys(slot), b
+	if s.openBatches = append(s.openBatches, b); hasKeys(slot) {
 		s.slots[slot] = slotState{batch: b}
 	}
 	return b

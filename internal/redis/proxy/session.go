@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/eventloop"
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/resp"
@@ -88,7 +87,7 @@ func newSession(p *Proxy, socket *eventloop.Socket, id int64) *session {
 		s.client = tls.Server(s.client, p.options.ListenerTLSConfig)
 	}
 	s.progress.L, s.abandonment = &s.mutex, resp.AbandonmentDetector{Socket: socket, Stalls: &p.inputMonitor.Stalls}
-	s.slots, s.links, s.uncertainCalls = make(map[topology.Slot]slotState), make(map[*routing.Node]*link), make(map[topology.Slot]uncertainCall)
+	s.slots, s.links, s.uncertainCalls = make(map[routing.Slot]slotState), make(map[*routing.Node]*link), make(map[routing.Slot]uncertainCall)
 	return s
 }
 

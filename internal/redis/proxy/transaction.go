@@ -1,9 +1,9 @@
 package proxy
 
 import (
+	"cmp"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/resp"
 )
@@ -14,6 +14,8 @@ type transaction struct {
 	size       resp.TransactionSize
 	memorySize int
 	isAborted  bool
+	// keyspaceError is the reply to EXEC if the commands are in several keyspaces.
+	keyspaceError error
 }
 
 func (s *session) handleMulti(arguments [][]byte) error {
@@ -32,8 +34,12 @@ func (s *session) queueCommand(spec *command.Spec, arguments [][]byte) error {
 	if _, err := t.size.AddCommand(arguments); err != nil {
 		return err
 	}
-	if t.slot == noSlot {
-		t.slot = getSlot(spec, arguments)
+	slot, err := s.locateCommand(spec, arguments)
+	if err != nil {
+		return err
+	}
+	if t.keyspaceError = cmp.Or(t.keyspaceError, s.checkSameKeyspace(t.slot, slot)); t.slot == noSlot {
+		t.slot = slot
 	}
 	encoded := appendCommand(nil, arguments)
 	if err := s.proxy.reserveMemory(len(encoded), t.memorySize); err != nil {
@@ -60,9 +66,14 @@ func (s *session) handleExec(arguments [][]byte) error {
 	}
 	s.endTransaction()
 	defer s.endWatch()
+	if s.watchLink != nil {
+		t.keyspaceError = cmp.Or(t.keyspaceError, s.checkSameKeyspace(s.watchedSlot, t.slot))
+	}
 	switch {
 	case t.isAborted:
 		return resp.ErrAbortedTransaction
+	case t.keyspaceError != nil:
+		return t.keyspaceError
 	case s.hasWatchFailed || s.watchLink != nil && s.watchLink.hasFailed:
 		s.pauseInput(resp.FailedWatchDelay - time.Since(s.arrivals.GetArrivalTime()))
 		s.answerLocally(command.AppendNullArray(nil, s.getProtocolVersion()))
@@ -95,7 +106,13 @@ func (s *session) handleWatch(arguments [][]byte) error {
 	if s.transaction != nil {
 		return resp.ErrWatchInsideMulti
 	}
-	slot := topology.HashSlot(arguments[1])
+	slot, err := s.locateCommand(command.FindSpec(arguments[0]), arguments)
+	if err == nil && s.watchLink != nil {
+		err = s.checkSameKeyspace(s.watchedSlot, slot)
+	}
+	if err != nil {
+		return err
+	}
 	if s.watchLink != nil && s.watchLink.hasFailed {
 		s.watchLink, s.hasWatchFailed = nil, true
 	}

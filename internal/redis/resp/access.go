@@ -100,13 +100,16 @@ func (c *connection) newCommandPermissionError(name string) error {
 
 // authorizeCommand uses the user's current permissions. It does not allocate unless it refuses.
 func (c *connection) authorizeCommand(spec *command.Spec, arguments [][]byte) error {
+	keyspace, err := c.locateCommand(spec, arguments)
+	if err != nil {
+		return err
+	}
 	if c.user != nil && (spec.FirstKey != 0 || c.disclosesKeys(spec) || isAdministrativeAction(spec, arguments)) {
-		if err := c.awaitCurrentUsers(c.locateKeyspace(spec, arguments)); err != nil {
+		if err := c.awaitCurrentUsers(keyspace); err != nil {
 			return err
 		}
 	}
-	err := c.checkPermissions(spec, arguments)
-	if err == nil {
+	if err = c.checkPermissions(spec, arguments); err == nil {
 		err = c.checkWriteRules(spec)
 	}
 	if err != nil {
@@ -122,24 +125,6 @@ func (c *connection) disclosesKeys(spec *command.Spec) bool {
 func isAdministrativeAction(spec *command.Spec, arguments [][]byte) bool {
 	return len(arguments) > 1 && (spec.Name == "client" && command.NormalizeOption(arguments[1]) == "KILL" ||
 		spec.Name == "slowlog" && command.NormalizeOption(arguments[1]) == "RESET")
-}
-
-// locateKeyspace returns the keyspace that has every key of the command, and otherwise topology.GlobalKeyspace.
-func (c *connection) locateKeyspace(spec *command.Spec, arguments [][]byte) topology.KeyspaceID {
-	cluster := c.server.backend.GetCluster()
-	if len(cluster.Keyspaces) == 0 {
-		return topology.GlobalKeyspace
-	}
-	first, end := spec.GetKeyBounds(arguments)
-	id := topology.GlobalKeyspace
-	for index := first; index < min(end, len(arguments)); index += spec.KeyStep {
-		next := cluster.LocateKeyspace(arguments[index])
-		if index > first && next != id {
-			return topology.GlobalKeyspace
-		}
-		id = next
-	}
-	return id
 }
 
 // awaitCurrentUsers counts from the arrival of the command, so that the waits of a pipeline do not add up.

@@ -216,6 +216,9 @@ func (c *connection) handleClusterRoutes([][]byte) error {
 	var routes slotmap.Routes
 	if node := cluster.GetNode(c.server.options.NodeID); node != nil {
 		routes = slotmap.Routes{Site: node.Site, CanServe: slotMap.CanServe, Intervals: slotmap.ListRoutes(cluster, node.Site, slotMap.ServingNodes)}
+		if routes.Keyspaces = slotmap.ListKeyspaceRoutes(cluster, slotMap.CanServeKeyspace); routes.Keyspaces != nil {
+			routes.Rank = cluster.GetID().Rank
+		}
 	}
 	return c.appendJSON(routes)
 }

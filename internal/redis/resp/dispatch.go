@@ -178,7 +178,7 @@ func (c *connection) submitRequests(merge func([][]byte) []byte, requests ...*co
 	c.prepareWait() // Backend.Submit may run the engine.
 	for _, request := range requests {
 		request.User, request.IsUrgent = c.getUserName(), c.priority == HighClientPriority
-		request.Scripts = &c.server.scripts.Cache
+		request.Scripts, request.Keyspace = &c.server.scripts.Cache, c.server.locateKeyspace(request.Keys[0])
 		request.RestrictScriptWrites(c.isKeyWritable)
 	}
 	c.isLastCommandWrite = c.mayResend() && !requests[0].IsReadOnly

@@ -47,8 +47,9 @@ func drawSkipCount() int { return int(rand.ExpFloat64() * (keySampleInterval - 0
 func (c *connection) sampleKeys(spec *command.Spec, arguments [][]byte) {
 	for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
 		if c.skippedKeyCount--; c.skippedKeyCount < 0 {
-			c.skippedKeyCount = drawSkipCount()
-			c.server.keySampler.addSample(arguments[index], spec.Flags&command.FlagWrite != 0, time.Now())
+			if c.skippedKeyCount = drawSkipCount(); !c.server.isForeignKey(arguments[index]) {
+				c.server.keySampler.addSample(arguments[index], spec.Flags&command.FlagWrite != 0, time.Now())
+			}
 		}
 	}
 }

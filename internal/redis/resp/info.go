@@ -23,7 +23,7 @@ func (c *connection) handleInfo(arguments [][]byte) error {
 	clients := server.GetStatistics()
 	var usage Usage
 	if server.options.GetUsage != nil {
-		usage = server.options.GetUsage(server.scopes.updateScopes(server.getTime()).served.intervals)
+		usage = server.options.GetUsage(server.expandIntervals(server.scopes.updateScopes(server.getTime()).served.intervals, server.listScannedKeyspaces(nil)))
 	}
 	var resources syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &resources) // It cannot fail with these arguments.

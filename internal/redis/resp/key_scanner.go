@@ -10,6 +10,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/redis/residency"
 )
 
 const (
@@ -50,7 +51,7 @@ func (c *connection) handleDatabaseSize([][]byte) error {
 		selected = scopes.served
 	}
 	return c.queryKeyScanner(func(ctx context.Context, keyScanner KeyScanner) error {
-		count, err := keyScanner.CountKeys(ctx, selected.intervals)
+		count, err := keyScanner.CountKeys(ctx, c.server.expandIntervals(selected.intervals, c.server.listScannedKeyspaces(nil)))
 		if err == nil {
 			c.output = command.AppendInteger(c.output, count)
 		}
@@ -59,8 +60,8 @@ func (c *connection) handleDatabaseSize([][]byte) error {
 }
 
 // selectScanScope returns the scope of a new iteration, or the one in which cursor was created.
-func (c *connection) selectScanScope(scopes *scopeSet, cursor uint64) (scope, error) {
-	candidates := []scope{scopes.site}
+func (c *connection) selectScanScope(scopes *scopeSet, cursor, siteTag uint64) (scope, error) {
+	candidates := []scope{{intervals: scopes.site.intervals, tag: siteTag}}
 	if c.clientKind == ClusterClient {
 		if cursor == 0 {
 			return scopes.selectScanScope(c.estimateMapTime()), nil
@@ -77,6 +78,9 @@ func (c *connection) selectScanScope(scopes *scopeSet, cursor uint64) (scope, er
 	}
 	if c.clientKind == ClusterClient {
 		return scope{}, command.ErrInvalidCursor + ": it is from another node, or the slot map has changed; restart the scan at every node"
+	}
+	if c.server.getKeyspaceCluster() != nil {
+		return scope{}, command.ErrInvalidCursor + ": it may be from a site that serves other keyspaces, or for another MATCH; restart the scan"
 	}
 	return scope{}, command.ErrInvalidCursor
 }
@@ -116,10 +120,12 @@ func (c *connection) handleScan(arguments [][]byte) error {
 // appendScanPage lists keys of all types if typeName is empty.
 func (c *connection) appendScanPage(cursor uint64, limit int, pattern []byte, typeName string) error {
 	scopes := c.server.scopes.updateScopes(c.server.getTime())
-	selected, err := c.selectScanScope(scopes, cursor)
+	keyspaces := c.server.listScannedKeyspaces(residency.GetLiteralPrefix(pattern))
+	selected, err := c.selectScanScope(scopes, cursor, computeSiteScanTag(keyspaces))
 	if err != nil {
 		return err
 	}
+	selected.intervals = c.server.expandIntervals(selected.intervals, keyspaces)
 	return c.queryKeyScanner(func(ctx context.Context, keyScanner KeyScanner) error {
 		scanner := pageScanner{keyScanner: keyScanner, cluster: c.server.backend.GetCluster(), limit: limit}
 		if c.user != nil && !c.user.HasAllKeys() {
@@ -132,7 +138,7 @@ func (c *connection) appendScanPage(cursor uint64, limit int, pattern []byte, ty
 		if err != nil {
 			return err
 		}
-		if tag := nextCursor >> bucketBitCount; tag != 0 {
+		if tag := nextCursor >> bucketBitCount; tag != 0 && c.clientKind == ClusterClient {
 			c.server.saveCursorTag(tag)
 		}
 		keys := slices.DeleteFunc(scanner.keys, func(key []byte) bool { return !command.MatchScanPattern(pattern, key) })

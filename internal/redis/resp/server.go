@@ -61,6 +61,8 @@ const (
 type Options struct {
 	// NodeID is the local node.
 	NodeID topology.NodeID
+	// Site is that of NodeID. It decides which regional keyspaces the server serves.
+	Site string
 	// GetClusterClientAddress returns a node's address in the slot map. If it is nil, that is the client address.
 	GetClusterClientAddress func(*topology.Node) string
 	// Version is the product version that INFO reports.

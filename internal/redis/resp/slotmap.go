@@ -27,6 +27,16 @@ type SlotMap struct {
 	slotmap.Assignment
 	// CanServe is clear while the node is stopping or excluded, or lacks most of its leases.
 	CanServe bool
+	// RegionalCanServe is CanServe, which concerns the global keyspace, for each element of Cluster.Keyspaces.
+	RegionalCanServe []bool
+}
+
+// CanServeKeyspace is false for a keyspace that is newer than the map.
+func (m *SlotMap) CanServeKeyspace(id topology.KeyspaceID) bool {
+	if id == topology.GlobalKeyspace {
+		return m.CanServe
+	}
+	return int(id) <= len(m.RegionalCanServe) && m.RegionalCanServe[id-1]
 }
 
 // IsEqual reports whether both maps have the same primaries and serving nodes.
@@ -41,7 +51,7 @@ type RangeInterval = slotmap.RangeInterval
 type scope struct {
 	// intervals is in ascending order. The ranges of an interval have one primary.
 	intervals []RangeInterval
-	// tag is a part of every cursor of the scope. It is zero only for the scope of standalone clients.
+	// tag is a part of every cursor of the scope. It is zero only for standalone clients; see computeSiteScanTag.
 	tag uint64
 }
 

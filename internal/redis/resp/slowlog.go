@@ -104,7 +104,7 @@ var slowLogSubcommands = subcommands{
 }
 
 func (c *connection) isKeyHidden(key []byte) bool {
-	return c.user != nil && !c.user.IsAllowed(key, false)
+	return c.user != nil && !c.user.IsAllowed(key, false) || c.server.isForeignKey(key)
 }
 
 // listSlowEntries returns, newest first, the entries whose keys the user may read, or all of them for an operator.

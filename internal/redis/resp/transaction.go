@@ -108,6 +108,9 @@ func (c *connection) handleExec([][]byte) error {
 		return err
 	}
 	request, err := command.ParseTransaction(c.protocol, c.watchSet.renewer.getWatches(), c.transaction.commands)
+	if err == nil {
+		err = c.server.checkTransactionKeyspace(request)
+	}
 	switch {
 	case err != nil:
 		return err

@@ -48,7 +48,7 @@ func (r *Router) monitorNodes() {
 	listedAt := make(map[*Node]instant)
 	for {
 		now := readClock()
-		for _, s := range r.getSites() {
+		for _, s := range r.listSitesInUse() {
 			for _, n := range s.table.Load().nodes {
 				listedAt[n] = now
 				r.startProbeIfDue(n, now)
@@ -72,7 +72,7 @@ func (r *Router) startProbeIfDue(n *Node, now instant) {
 	if n.probe.isBusy.Load() {
 		return
 	}
-	if isSuspect := n.isDown.Load() && !n.probe.isRejected || n.lateSince.Load() != 0; isSuspect || n.probe.startedAt == 0 || now-n.probe.startedAt >= probeInterval {
+	if isSuspect := n.IsDown() && !n.probe.isRejected || n.lateSince.Load() != 0; isSuspect || n.probe.startedAt == 0 || now-n.probe.startedAt >= probeInterval {
 		n.probe.isBusy.Store(true)
 		n.probe.startedAt = now
 		r.goroutines.Go(func() {
@@ -99,8 +99,8 @@ func (r *Router) probeNode(n *Node) {
 	case r.ctx.Err() != nil:
 	case n.probe.isRejected: // The node keeps its last known health.
 		r.identities.recordRejection(n, n.probe.identity)
-	case err == nil && !routes.CanServe:
-		n.SetFailure(errCannotServe)
+	case err == nil:
+		n.setDownMask(computeDownMask(routes), errCannotServe)
 	default:
 		n.SetFailure(err)
 	}

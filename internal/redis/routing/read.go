@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
@@ -23,7 +22,7 @@ const (
 // Read, at the same Reader, from the call of HandleResult on.
 type Read struct {
 	Identity     Identity
-	Slot         topology.Slot
+	Slot         Slot
 	Commands     []byte
 	CommandCount int
 	// IsSlow marks commands that take long on a healthy node too, such as SCAN.
@@ -127,12 +126,12 @@ func (r *Reader) hedgeRead(read *Read, now instant) time.Duration {
 		last.lateSince.CompareAndSwap(0, int64(now))
 	}
 	target := r.router.selectNode(read.Slot, read.triedNodes)
-	if (target == nil || target.isDown.Load()) && age >= r.router.options.FallbackDelay {
+	if (target == nil || target.isDownFor(read.Slot)) && age >= r.router.options.FallbackDelay {
 		target = read.failedNode
 	}
-	if target != nil && !target.isDown.Load() {
+	if target != nil && !target.isDownFor(read.Slot) {
 		isDue := slices.Contains(last.site.getHolders(read.Slot), target) || age >= r.router.options.FallbackDelay+2*last.site.getRoundTrip()
-		if last.isDown.Load() || isDue && r.budget.admitHedge(getUrgency(age, delay, isSilent)) {
+		if last.isDownFor(read.Slot) || isDue && r.budget.admitHedge(getUrgency(age, delay, isSilent)) {
 			r.statistics.HedgeCount++
 			delay = r.getHedgeDelay(read, target)
 			r.sendAttempt(read, target, now, now+delay)

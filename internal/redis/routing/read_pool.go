@@ -99,7 +99,7 @@ func (p *readPool) dialIfNeeded(now instant) {
 		return
 	}
 	dialLimit := min(1+int(p.node.site.getRoundTrip()/handshakeCPUTime), maxReadLinkCount-len(p.links))
-	if p.node.isDown.Load() {
+	if p.node.IsDown() {
 		dialLimit = min(dialLimit, 1)
 	}
 	missingCount := max(minReadLinkCount-len(p.links), 1+len(p.waitingAttempts)-len(p.idleLinks))

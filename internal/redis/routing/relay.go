@@ -4,8 +4,6 @@ import (
 	"context"
 	"net"
 	"time"
-
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // This file has what a proxy needs beyond a client: a memory limit for replies, and connections that keep an order.
@@ -28,7 +26,7 @@ type Relay interface {
 }
 
 // SelectOrderedNode returns the best node for slot that is not in tried, or nil. A late read does not change the result.
-func (r *Router) SelectOrderedNode(slot topology.Slot, tried []*Node) *Node {
+func (r *Router) SelectOrderedNode(slot Slot, tried []*Node) *Node {
 	return r.selectNodeWith(selectAvailableNode, slot, tried)
 }
 
@@ -54,4 +52,4 @@ func (n *Node) AppendClockBound(buffer []byte) []byte {
 }
 
 // IsDown reports whether a connection or probe has failed since the last successful probe.
-func (n *Node) IsDown() bool { return n.isDown.Load() }
+func (n *Node) IsDown() bool { return n.downMask.Load() == allKeyspaces }

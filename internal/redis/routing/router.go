@@ -29,6 +29,9 @@ type Options struct {
 	SiteCount int
 	// FallbackSites, if not nil, replaces SiteCount and the nearest other sites.
 	FallbackSites []string
+	// ReachesAllKeyspaces sends the keys of a keyspace that the home site does not serve to that keyspace's sites, instead of
+	// refusing them. It is for tools that only write: a read would bring values to the home site.
+	ReachesAllKeyspaces bool
 	// GetTLSConfig is called for each connection. It is nil for a cluster without TLS.
 	GetTLSConfig func() (*tls.Config, error)
 	// GetProbeIdentity is called for each connection on which the Router asks for health and routes.
@@ -53,6 +56,8 @@ type Router struct {
 	// rankedSites starts with the home site. It is nil until hasRoutes is closed.
 	rankedSites atomic.Pointer[[]*site]
 	hasRoutes   chan struct{}
+	// keyspaces is nil without regional keyspaces.
+	keyspaces atomic.Pointer[keyspaceTable]
 	// hasSurvey is closed once every site was asked. surveyErr then has the most specific failure.
 	hasSurvey  chan struct{}
 	surveyErr  error
@@ -65,6 +70,8 @@ type Router struct {
 
 	mutex       sync.Mutex
 	sitesByName map[string]*site
+	// nextKeyspaces has the newest known keyspaces, without their sites.
+	nextKeyspaces keyspaceTable
 }
 
 func newRouter(options Options, usesUnmeasuredSites bool) (*Router, error) {
@@ -79,7 +86,8 @@ func newRouter(options Options, usesUnmeasuredSites bool) (*Router, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	r := &Router{options: options, usesUnmeasuredSites: usesUnmeasuredSites, hasRoutes: make(chan struct{}), hasSurvey: make(chan struct{}), sitesByName: make(map[string]*site)}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
-	if options.Cluster != nil {
+	if r.nextKeyspaces.cluster = new(topology.Cluster); options.Cluster != nil {
+		r.adoptKeyspaces(options.Cluster.Keyspaces, 0)
 		r.addSites(options.Cluster)
 	}
 	r.goroutines.Go(r.repeatSurveys)
@@ -136,9 +144,9 @@ func (r *Router) GetContext() context.Context { return r.ctx }
 func (r *Router) GetCluster() *topology.Cluster { return r.cluster.Load() }
 
 // GetFirstSlot returns the first slot of the interval that has the same holders as slot in the home site.
-func (r *Router) GetFirstSlot(slot topology.Slot) topology.Slot {
+func (r *Router) GetFirstSlot(slot Slot) Slot {
 	table := r.getSites()[0].table.Load()
-	return table.firstSlots[table.findInterval(slot)]
+	return NewSlot(slot.GetKeyspace(), table.firstSlots[table.findInterval(slot)])
 }
 
 // Close follows that of the Router's Readers and Writers.
@@ -151,20 +159,20 @@ func (r *Router) getSites() []*site { return *r.rankedSites.Load() }
 
 // selectNode returns the best node for slot that is not in tried, or nil. The order is: the holders of each site, one
 // node of the home site that forwards, and last the holders that are down.
-func (r *Router) selectNode(slot topology.Slot, tried []*Node) *Node {
+func (r *Router) selectNode(slot Slot, tried []*Node) *Node {
 	return r.selectNodeWith(selectResponsiveNode, slot, tried)
 }
 
-func (r *Router) selectNodeWith(selectAmong func(nodes, tried []*Node) *Node, slot topology.Slot, tried []*Node) *Node {
-	sites := r.getSites()
+func (r *Router) selectNodeWith(selectAmong func(slot Slot, nodes, tried []*Node) *Node, slot Slot, tried []*Node) *Node {
+	sites := r.getSlotSites(slot)
 	for _, s := range sites {
-		if selected := selectAmong(s.getHolders(slot), tried); selected != nil {
+		if selected := selectAmong(slot, s.getHolders(slot), tried); selected != nil {
 			return selected
 		}
 	}
 	if !slices.ContainsFunc(tried, func(n *Node) bool { return !slices.Contains(n.site.getHolders(slot), n) }) {
 		nodes := sites[0].table.Load().nodes
-		if selected := cmp.Or(selectAmong(nodes[int(slot)%len(nodes):], tried), selectAmong(nodes, tried)); selected != nil {
+		if selected := cmp.Or(selectAmong(slot, nodes[int(slot.GetHashSlot())%len(nodes):], tried), selectAmong(slot, nodes, tried)); selected != nil {
 			return selected
 		}
 	}
@@ -179,10 +187,10 @@ func (r *Router) selectNodeWith(selectAmong func(nodes, tried []*Node) *Node, sl
 }
 
 // selectResponsiveNode returns the first usable one of nodes that is not late, or else the one that became late last.
-func selectResponsiveNode(nodes, tried []*Node) (selected *Node) {
+func selectResponsiveNode(slot Slot, nodes, tried []*Node) (selected *Node) {
 	for _, n := range nodes {
 		switch lateSince := n.lateSince.Load(); {
-		case n.isDown.Load() || slices.Contains(tried, n):
+		case n.isDownFor(slot) || slices.Contains(tried, n):
 		case lateSince == 0:
 			return n
 		case selected == nil || lateSince > selected.lateSince.Load():
@@ -193,8 +201,8 @@ func selectResponsiveNode(nodes, tried []*Node) (selected *Node) {
 }
 
 // selectAvailableNode returns the first of nodes that is neither down nor in tried.
-func selectAvailableNode(nodes, tried []*Node) *Node {
-	if index := slices.IndexFunc(nodes, func(n *Node) bool { return !n.isDown.Load() && !slices.Contains(tried, n) }); index >= 0 {
+func selectAvailableNode(slot Slot, nodes, tried []*Node) *Node {
+	if index := slices.IndexFunc(nodes, func(n *Node) bool { return !n.isDownFor(slot) && !slices.Contains(tried, n) }); index >= 0 {
 		return nodes[index]
 	}
 	return nil

@@ -20,8 +20,8 @@ type Node struct {
 	clock   NodeClock
 	probe   nodeProbe
 	latency latencyEstimate
-	// isDown is set from a failed connection or probe until a probe succeeds.
-	isDown atomic.Bool
+	// downMask is a keyspaceMask. It is allKeyspaces from a failed connection or probe until a probe succeeds.
+	downMask atomic.Uint64
 	// lastReplyAt is the instant of the last reply to a read or a probe. lateSince is that of the first read that has been
 	// late since then, or zero.
 	lastReplyAt, lateSince atomic.Int64
@@ -34,9 +34,19 @@ func (n *Node) recordReply(now instant) {
 
 // SetFailure records that the node is down for cause, or that it is up if cause is nil.
 func (n *Node) SetFailure(cause error) {
-	if wasDown := n.isDown.Swap(cause != nil); cause != nil && !wasDown {
+	if cause == nil {
+		n.setDownMask(0, nil)
+	} else {
+		n.setDownMask(allKeyspaces, cause)
+	}
+}
+
+func (n *Node) isDownFor(slot Slot) bool { return n.downMask.Load()>>slot.GetKeyspace()&1 != 0 }
+
+func (n *Node) setDownMask(mask keyspaceMask, cause error) {
+	if wasDown := n.downMask.Swap(mask) != 0; mask != 0 && !wasDown {
 		n.site.logger.Warn("node is unavailable", "site", n.site.name, "address", n.address, "error", cause)
-	} else if cause == nil && wasDown {
+	} else if mask == 0 && wasDown {
 		n.site.logger.Info("node is available", "site", n.site.name, "address", n.address)
 	}
 }
@@ -51,8 +61,8 @@ type routeTable struct {
 	holders [][]*Node
 }
 
-func (t *routeTable) findInterval(slot topology.Slot) int {
-	return max(sort.Search(len(t.firstSlots), func(index int) bool { return t.firstSlots[index] > slot })-1, 0)
+func (t *routeTable) findInterval(slot Slot) int {
+	return max(sort.Search(len(t.firstSlots), func(index int) bool { return t.firstSlots[index] > slot.GetHashSlot() })-1, 0)
 }
 
 type site struct {
@@ -69,7 +79,7 @@ type site struct {
 
 func (s *site) getRoundTrip() time.Duration { return time.Duration(s.roundTrip.Load()) }
 
-func (s *site) getHolders(slot topology.Slot) []*Node {
+func (s *site) getHolders(slot Slot) []*Node {
 	table := s.table.Load()
 	return table.holders[table.findInterval(slot)]
 }

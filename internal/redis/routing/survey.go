@@ -138,7 +138,7 @@ func (r *Router) addSites(cluster *topology.Cluster) {
 	defer r.mutex.Unlock()
 	isAnswering := func(s *site) bool {
 		ranked := r.rankedSites.Load()
-		return ranked != nil && slices.Contains(*ranked, s) && selectResponsiveNode(s.table.Load().nodes, nil) != nil
+		return ranked != nil && slices.Contains(*ranked, s) && selectResponsiveNode(0, s.table.Load().nodes, nil) != nil
 	}
 	for _, configured := range cluster.Sites {
 		if !isAnswering(r.sitesByName[configured.Name]) {
@@ -179,6 +179,7 @@ func (r *Router) recordAnswer(routes slotmap.Routes, roundTrip time.Duration) (h
 		return false
 	}
 	s.recordRoundTrip(roundTrip)
+	r.adoptKeyspaces(listKeyspaces(routes), routes.Rank)
 	r.rankSites()
 	return true
 }
@@ -198,10 +199,10 @@ func (s *site) recordRoundTrip(roundTrip time.Duration) {
 
 // rankSites requires the mutex.
 func (r *Router) rankSites() {
-	sites := slices.DeleteFunc(slices.Collect(maps.Values(r.sitesByName)), func(s *site) bool { return s.getRoundTrip() == 0 && !r.usesUnmeasuredSites })
-	slices.SortFunc(sites, func(left, right *site) int {
+	known := slices.SortedFunc(maps.Values(r.sitesByName), func(left, right *site) int {
 		return cmp.Or(cmp.Compare(cmp.Or(left.getRoundTrip(), dialTimeout), cmp.Or(right.getRoundTrip(), dialTimeout)), cmp.Compare(left.name, right.name))
 	})
+	sites := slices.DeleteFunc(slices.Clone(known), func(s *site) bool { return s.getRoundTrip() == 0 && !r.usesUnmeasuredSites })
 	if len(sites) == 0 {
 		return
 	}
@@ -222,7 +223,9 @@ func (r *Router) rankSites() {
 		for _, name := range r.options.FallbackSites {
 			sites = append(sites, r.sitesByName[name])
 		}
+		known = slices.DeleteFunc(slices.Clone(sites), func(s *site) bool { return s == nil })
 	}
+	r.rankKeyspaceSites(home, known)
 	sites = slices.Insert(slices.DeleteFunc(sites, func(s *site) bool { return s == home || s == nil }), 0, home)
 	sites = sites[:min(len(sites), r.options.SiteCount)]
 	if r.rankedSites.Store(&sites); previous == nil {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
@@ -52,7 +51,7 @@ type Operation interface {
 // Write is one command or transaction. It has no order with the writes that start before its Finish.
 type Write struct {
 	Identity Identity
-	Slot     topology.Slot
+	Slot     Slot
 	// Deadline is the time from which no leader accepts the write. With the zero value, attempts continue until StopWrite.
 	Deadline  time.Time
 	Operation Operation

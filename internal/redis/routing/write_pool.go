@@ -49,7 +49,7 @@ func (w *Writer) queueAttempt(write *Write, now instant) {
 		w.advanceWrite(write, now)
 		return
 	}
-	if next := w.router.selectNode(write.Slot, write.triedNodes); next == nil || next.isDown.Load() && !l.node.isDown.Load() {
+	if next := w.router.selectNode(write.Slot, write.triedNodes); next == nil || next.isDownFor(write.Slot) && !l.node.isDownFor(write.Slot) {
 		write.postponeRetry(now) // An immediate attempt at another node would fail too.
 	}
 	l.queue = append(l.queue, write.attempt)
@@ -74,10 +74,10 @@ func (w *Writer) selectLink(write *Write) *writeLink {
 
 // selectLinkOfAnySite keeps the writes of a slot at one site, unless that site has a backlog or a failure and another has none.
 func (w *Writer) selectLinkOfAnySite(write *Write) (selected *writeLink) {
-	sites := w.router.getSites()
+	sites := w.router.getSlotSites(write.Slot)
 	for offset := range sites {
 		s := sites[(int(write.Slot)/slotsPerGroup/bulkLinkCount+offset)%len(sites)]
-		if target := selectResponsiveNode(s.getHolders(write.Slot), write.triedNodes); target != nil {
+		if target := selectResponsiveNode(write.Slot, s.getHolders(write.Slot), write.triedNodes); target != nil {
 			l := w.getLink(write, target)
 			if len(l.queue)+len(l.sorted) < backlogLength {
 				return l
@@ -165,12 +165,12 @@ func (w *Writer) checkLink(l *writeLink, now instant) {
 	switch silence := now - l.progressAt; {
 	case len(l.inFlight) > 0 && silence > w.options.AttemptLifetime+silenceMargin, l.getLoad() == 0 && !l.isReserved && silence > writeLinkIdleTimeout:
 		w.removeLink(l, fmt.Errorf("no reply for %v", silence.Round(time.Millisecond)))
-	case l.node.isDown.Load():
+	case l.node.downMask.Load() != 0:
 		// Only the attempts that cost nothing to abandon leave. The node may still answer the others.
 		for _, a := range slices.Concat(l.inFlight, l.sorted, l.queue) {
 			write := a.write
 			if a.isAwaited() && (a.sentAt == 0 || a.ResendRule == ResendOnce) && write.stopCause == nil && write.Reservation == nil &&
-				!w.router.selectNode(write.Slot, nil).isDown.Load() {
+				l.node.isDownFor(write.Slot) && !w.router.selectNode(write.Slot, nil).isDownFor(write.Slot) {
 				write.abandonAttempt(l.node.describeFailure(errNodeDown))
 				write.triedNodes = write.triedNodes[:0]
 				w.advanceWrite(write, now)

@@ -122,10 +122,11 @@ func (m *HealthMonitor) checkLeases() bool {
 }
 
 // HasMostLeases distinguishes, by a sample, an Unleased node with a few blocked ranges from one that is cut off or loading.
-func (m *HealthMonitor) HasMostLeases() bool {
+// It checks the ranges with the same slots in the keyspace that starts at firstRange.
+func (m *HealthMonitor) HasMostLeases(firstRange topology.RangeID) bool {
 	leasedCount := 0
 	for index := range leaseSampleCount {
-		if len(m.ranges) == 0 || m.HasLease(m.ranges[index*len(m.ranges)/leaseSampleCount]) {
+		if len(m.ranges) == 0 || m.HasLease(firstRange+m.ranges[index*len(m.ranges)/leaseSampleCount]) {
 			leasedCount++
 		}
 	}

@@ -13,6 +13,24 @@ type Routes struct {
 	CanServe bool `json:"can_serve"`
 	// Intervals is in ascending order from slot 0, or empty if the site holds no data.
 	Intervals []RouteInterval `json:"intervals"`
+	// Keyspaces has the regional keyspaces of the configuration with Rank. Their slots have the same Intervals.
+	Keyspaces []KeyspaceRoute `json:"keyspaces,omitempty"`
+	Rank      uint64          `json:"rank,omitempty"`
+}
+
+// KeyspaceRoute lets a client learn a keyspace before it sends one of its keys.
+type KeyspaceRoute struct {
+	topology.Keyspace
+	// CanServe replaces that of Routes for the keyspace's keys.
+	CanServe bool `json:"can_serve"`
+}
+
+// ListKeyspaceRoutes returns Routes.Keyspaces.
+func ListKeyspaceRoutes(cluster *topology.Cluster, canServe func(topology.KeyspaceID) bool) (routes []KeyspaceRoute) {
+	for index, keyspace := range cluster.Keyspaces {
+		routes = append(routes, KeyspaceRoute{keyspace, canServe(topology.KeyspaceID(index + 1))})
+	}
+	return routes
 }
 
 // RouteInterval covers the slots from FirstSlot up to the next interval.

@@ -104,14 +104,14 @@ func TestHealthFollowsTheLeases(t *testing.T) {
 		return monitor.UpdateHealth(now)
 	}
 	require.Equal(t, Unleased, advanceTime(0))
-	require.False(t, monitor.HasMostLeases())
+	require.False(t, monitor.HasMostLeases(0))
 	unleased = nil
 	require.Equal(t, Recovered, advanceTime(time.Second))
 	require.Equal(t, Healthy, advanceTime(recoveryPeriod))
 	unleased = []topology.RangeID{2}
 	require.Equal(t, Healthy, advanceTime(time.Minute))
 	require.Equal(t, Unleased, advanceTime(leaseLossTimeout))
-	require.True(t, monitor.HasMostLeases())
+	require.True(t, monitor.HasMostLeases(0))
 }
 
 func TestShortPausesDoNotProlongSlowness(t *testing.T) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -101,7 +102,7 @@ var keyspaceScenarios = []scenario{
 	{"other-site-asks-for-regional-key", 3, 3, useKeyspace, func(s *simulation) {
 		for _, kind := range []stepKind{getStep, setStep} {
 			op := s.startCommand(s.getNode(1).process, s.slots[0], step{kind: kind})
-			if s.runFor(time.Second); op.reply != "-WRONGSITE keyspace region is served only at site-4, site-5, site-6\r\n" {
+			if s.runFor(time.Second); !strings.HasPrefix(op.reply, "-WRONGSITE keyspace 'region' is served only at site-4, site-5, site-6, and this is site ") {
 				s.failf("residency", "%v is not refused", op)
 			}
 		}

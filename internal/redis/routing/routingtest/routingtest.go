@@ -144,7 +144,8 @@ func (c *Cluster) runCommand(request *Request) string {
 		members, _ := json.Marshal(c.Topology)
 		return string(protocol.AppendBulk(nil, members))
 	case name == "CLUSTER ROUTES":
-		routes, _ := json.Marshal(slotmap.Routes{Site: n.Site, CanServe: true, Intervals: slotmap.ListRoutes(c.Topology, n.Site, nil)})
+		routes, _ := json.Marshal(slotmap.Routes{Site: n.Site, CanServe: true, Intervals: slotmap.ListRoutes(c.Topology, n.Site, nil),
+			Keyspaces: slotmap.ListKeyspaceRoutes(c.Topology, func(id topology.KeyspaceID) bool { return c.Topology.GetKeyspace(id).IsServedAt(n.Site) })})
 		return string(protocol.AppendBulk(nil, routes))
 	default:
 		return c.handler(*request)
