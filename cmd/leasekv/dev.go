@@ -28,10 +28,16 @@ type devCommand struct {
 	NonVoterDirectory string        `name:"non-voter-dir" placeholder:"DIR" help:"Keep the data of non-voter sites under this directory, such as /dev/shm."`
 	ProcessorCount    int           `name:"gomaxprocs" placeholder:"N" help:"GOMAXPROCS of each node (default: from the node and CPU counts, at least 2)."`
 	StartTimeout      time.Duration `default:"3m" help:"How long to wait for every node to be ready."`
+	keyspaceFlags
 }
 
 func (c *devCommand) Run(ctx context.Context, output io.Writer) error {
+	keyspaces, err := c.parseKeyspaces()
+	if err != nil {
+		return err
+	}
 	options := devcluster.Options{
+		Keyspaces:         keyspaces,
 		Directory:         c.DataDirectory,
 		Topology:          c.Topology,
 		Settings:          c.Settings,

@@ -33,6 +33,7 @@ type initCommand struct {
 	ClockSource   config.ClockSource `name:"clock" default:"chrony" help:"Source of the wall clock's error bound: chrony, kernel, none, or stated with --set clock.bound=1ms."`
 	IsInsecure    bool               `name:"insecure" help:"Create no certificates or users. Nodes then need serve --insecure to leave loopback."`
 	Settings      []string           `name:"set" sep:"none" placeholder:"KEY=VALUE" help:"Change a setting, such as memory_limit=16GiB. Repeatable."`
+	keyspaceFlags
 }
 
 const secureInstructions = `Each host needs only %[1]s and these files, at the same relative paths:
@@ -131,6 +132,9 @@ func (c *initCommand) buildFile() (*config.File, error) {
 	}
 	if hasDefaultStandbys {
 		file.ChooseStandbys()
+	}
+	if file.Keyspaces, err = c.parseKeyspaces(); err != nil {
+		return nil, err
 	}
 	return file, file.ApplySettings(c.Settings)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -73,6 +74,9 @@ func formatReport(report admin.Report, showsNodes bool) string {
 		rows = append(rows, row)
 	}
 	text.WriteString(formatTable(rows) + "\n")
+	if len(report.Keyspaces) > 0 {
+		text.WriteString(formatKeyspaceReports(report.Keyspaces) + "\n")
+	}
 	if showsNodes {
 		text.WriteString(formatNodes(report.Nodes) + "\n")
 	}
@@ -92,6 +96,20 @@ func formatReport(report admin.Report, showsNodes bool) string {
 		text.WriteString("No site delays writes beyond its round trip.\n")
 	}
 	return text.String()
+}
+
+func formatKeyspaceReports(keyspaces []admin.KeyspaceReport) string {
+	rows := [][]any{{"KEYSPACE", "PREFIX", "READY", "RANGES DOWN", "LEAD", "SITES"}}
+	for _, keyspace := range keyspaces {
+		sites := cmp.Or(strings.Join(keyspace.Sites, ","), "all")
+		if keyspace.AllowsForwarding {
+			sites += " (others forward)"
+		}
+		rows = append(rows, []any{
+			keyspace.Name, cmp.Or(keyspace.Prefix, "-"), formatRatio(keyspace.ReadyNodeCount, keyspace.NodeCount), keyspace.DownRangeCount, formatMilliseconds(keyspace.LeadMs), sites,
+		})
+	}
+	return formatTable(rows)
 }
 
 func formatSiteRole(sites []admin.SiteReport, site topology.Site) string {

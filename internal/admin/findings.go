@@ -65,9 +65,14 @@ func ListFindings(cluster *topology.Cluster, nodes []NodeReport) []Finding {
 		}
 	}
 	set.addSettingMismatches(nodes)
-	if outage := describeOutage(cluster, nodesByName); outage != "" {
-		set.addItem(status.ClusterDown, outage)
-		delete(set, status.MajorityLost)
+	for id := range cluster.CountKeyspaces() {
+		if outage := describeOutage(cluster, id, nodesByName); outage != "" {
+			if len(cluster.Keyspaces) > 0 {
+				outage = fmt.Sprintf("keyspace %s: %s", cluster.GetKeyspace(id).GetName(), outage)
+			}
+			set.addItem(status.ClusterDown, outage)
+			delete(set, status.MajorityLost)
+		}
 	}
 	return set.listFindings()
 }
@@ -116,14 +121,9 @@ func (s findingSet) listFindings() []Finding {
 	return findings
 }
 
-// describeOutage returns the empty string unless some range is refused by every one of its holders that answers.
-func describeOutage(cluster *topology.Cluster, nodesByName map[string]NodeReport) string {
-	downCount := 0
-	for rangeID := range topology.RangeID(cluster.RangeCount) {
-		if isRangeDown(cluster, rangeID, nodesByName) {
-			downCount++
-		}
-	}
+// describeOutage returns the empty string unless some range of the keyspace is refused by every one of its holders that answers.
+func describeOutage(cluster *topology.Cluster, id topology.KeyspaceID, nodesByName map[string]NodeReport) string {
+	downCount, members := countDownRanges(cluster, id, nodesByName), cluster.SelectKeyspace(id)
 	if downCount == 0 {
 		return ""
 	}
@@ -131,7 +131,7 @@ func describeOutage(cluster *topology.Cluster, nodesByName map[string]NodeReport
 	for _, node := range nodesByName {
 		isMajorityLost = isMajorityLost || node.hasOwnProblem(status.MajorityLost)
 		for _, problem := range node.Problems {
-			if voter := cluster.FindNode(problem.Peer); voter != nil && problem.Kind == status.VoterUnreachable {
+			if voter := cluster.FindNode(problem.Peer); voter != nil && problem.Kind == status.VoterUnreachable && members.FindSite(voter.Site) != nil {
 				voterSites[voter.Site] = true
 			}
 		}
@@ -144,13 +144,15 @@ func describeOutage(cluster *topology.Cluster, nodesByName map[string]NodeReport
 }
 
 func isRangeDown(cluster *topology.Cluster, rangeID topology.RangeID, nodesByName map[string]NodeReport) (isDown bool) {
+	keyspaceName := cluster.GetKeyspace(cluster.GetRangeKeyspace(rangeID)).GetName()
 	for _, site := range cluster.Sites {
 		for _, id := range cluster.GetHolders(site.Name, rangeID) {
 			node := nodesByName[cluster.GetNode(id).Name]
-			if node.IsReachable && !node.IsRefusing && !node.hasOwnProblem(status.NotBootstrapped) {
+			isRefusing := node.isRefusingKeyspace(keyspaceName)
+			if node.IsReachable && !isRefusing && !node.hasOwnProblem(status.NotBootstrapped) {
 				return false
 			}
-			isDown = isDown || node.IsRefusing
+			isDown = isDown || isRefusing
 		}
 	}
 	return isDown

@@ -63,8 +63,12 @@ func NewHandler(node Node, routes ...Route) http.Handler {
 		mux.Handle(route.Pattern, route.Handler)
 	}
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { writeResult(writer, nil, 0) })
-	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
-		writeResult(writer, new(node.GetStatus()).CheckReady(), http.StatusServiceUnavailable)
+	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, request *http.Request) {
+		if state, name := node.GetStatus(), request.URL.Query().Get("keyspace"); name != "" {
+			writeResult(writer, state.CheckKeyspaceReady(name), http.StatusServiceUnavailable)
+		} else {
+			writeResult(writer, state.CheckReady(), http.StatusServiceUnavailable)
+		}
 	})
 	mux.Handle("GET /metrics", newMetricsHandler(node))
 	mux.HandleFunc("GET /status", func(writer http.ResponseWriter, _ *http.Request) {

@@ -99,7 +99,7 @@ func buildHistogram(description *prometheus.Desc, histogram status.Histogram, la
 type statusCollector struct {
 	node                                          Node
 	info, latency, logLatency, problem, exclusion *prometheus.Desc
-	nodeMetrics, peerMetrics                      []fieldMetric
+	nodeMetrics, peerMetrics, keyspaceMetrics     []fieldMetric
 }
 
 // Describe sends nothing, which makes the collector unchecked: the set of peers changes.
@@ -120,6 +120,9 @@ func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
 	output <- buildHistogram(c.logLatency, node.LogAppendLatency)
 	for _, peer := range node.Peers {
 		collectFields(output, c.peerMetrics, peer, peer.Name, peer.Site)
+	}
+	for _, keyspace := range node.Keyspaces {
+		collectFields(output, c.keyspaceMetrics, keyspace, keyspace.Name)
 	}
 }
 
@@ -149,9 +152,10 @@ func newMetricsHandler(node Node) http.Handler {
 		exclusion: prometheus.NewDesc("leasekv_exclusion_info", "Present while the node is excluded.", []string{"cause"}, nil),
 		latency: prometheus.NewDesc("leasekv_command_duration_seconds",
 			"The time of a command inside the node. Reads that do not wait are sampled.", []string{"kind"}, nil),
-		logLatency:  prometheus.NewDesc("leasekv_log_append_duration_seconds", "The time of an append to the Raft log, with its fsync.", nil, nil),
-		nodeMetrics: newFieldMetrics(reflect.TypeFor[status.Node](), "leasekv_"),
-		peerMetrics: newFieldMetrics(reflect.TypeFor[status.Peer](), "leasekv_peer_", "peer", "peer_site"),
+		logLatency:      prometheus.NewDesc("leasekv_log_append_duration_seconds", "The time of an append to the Raft log, with its fsync.", nil, nil),
+		nodeMetrics:     newFieldMetrics(reflect.TypeFor[status.Node](), "leasekv_"),
+		peerMetrics:     newFieldMetrics(reflect.TypeFor[status.Peer](), "leasekv_peer_", "peer", "peer_site"),
+		keyspaceMetrics: newFieldMetrics(reflect.TypeFor[status.Keyspace](), "leasekv_keyspace_", "keyspace"),
 	})
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }

@@ -32,6 +32,7 @@ type Report struct {
 	ReadyNodeCount     int               `json:"ready_node_count"`
 	WriteDelays        []WriteDelay      `json:"write_delays"` // At most one per site, the longest first.
 	Findings           []Finding         `json:"findings"`
+	Keyspaces          []KeyspaceReport  `json:"keyspaces,omitempty"`
 	Sites              []SiteReport      `json:"sites"`
 	Nodes              []NodeReport      `json:"nodes"`
 }
@@ -81,6 +82,7 @@ type NodeReport struct {
 	AuthorityDigest string            `json:"ca_digest,omitempty"`
 	SettingDigests  map[string]string `json:"setting_digests,omitempty"`
 	Problems        []status.Problem  `json:"problems,omitempty"`
+	Keyspaces       []status.Keyspace `json:"keyspaces,omitempty"`
 }
 
 // Connector returns a client for the admin port of a node.
@@ -124,6 +126,7 @@ func CollectReport(ctx context.Context, cluster *topology.Cluster, connector Con
 	}
 	markConfigurationConflicts(nodes)
 	report := Report{Cluster: cluster, ConfigVersion: cluster.Version, Nodes: nodes, WriteDelays: FindWriteDelays(nodes), Findings: ListFindings(cluster, nodes)}
+	report.Keyspaces = SummarizeKeyspaces(cluster, nodes)
 	for _, site := range cluster.Sites {
 		summary := SummarizeSite(cluster, site, nodes)
 		report.ReachableNodeCount += summary.ReachableNodeCount
@@ -199,7 +202,7 @@ func queryNode(ctx context.Context, node *topology.Node, connector Connector, ti
 func (n *NodeReport) setStatus(answer *Status) {
 	n.Status, n.IsReachable, n.IsRefusing = answer, true, answer.CheckServing() != nil
 	n.Release, n.AuthorityDigest, n.Problems = describeRelease(&answer.Node), answer.AuthorityDigest, answer.Problems
-	n.SettingDigests = answer.SettingDigests
+	n.SettingDigests, n.Keyspaces = answer.SettingDigests, answer.Keyspaces
 	if answer.Problems == nil {
 		n.Problems = answer.Diagnose()
 	}

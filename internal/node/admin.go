@@ -45,9 +45,7 @@ func (s *server) buildStatus(getProtocol func(*replica.Engine) status.Protocol) 
 	}
 	result.Settings, result.AdminCounts = s.settings.describeSettings(), s.auditor.GetCounts()
 	// These calls follow notifyShards, so every engine uses the configuration and the settings that result reports.
-	var shards []status.Protocol
-	s.callShards(func(engine *replica.Engine) { shards = append(shards, getProtocol(engine)) })
-	result.Protocol = status.MergeShards(shards)
+	result.Protocol, result.Keyspaces = s.describeEngines(cluster, getProtocol)
 	result.Standbys = s.describeStandbys(cluster)
 	s.addHealthToStatus(&result)
 	// The client server counts every read that this site answered.
@@ -56,7 +54,7 @@ func (s *server) buildStatus(getProtocol func(*replica.Engine) status.Protocol) 
 	result.Clients = s.clients.GetStatistics()
 	result.DroppedLogLineCount = s.options.GetDroppedLogLineCount()
 	s.capacity.addToStatus(&result)
-	for rangeID := range topology.RangeID(cluster.RangeCount) {
+	for rangeID := range topology.RangeID(cluster.CountAllRanges()) {
 		result.StoredKeyCount += s.store.CountKeys(rangeID)
 	}
 	result.CPUSeconds = runner.GetCPUTime().Seconds()

@@ -33,7 +33,8 @@ const (
 
 // healthMonitor holds the measurements that only the diagnosis needs.
 type healthMonitor struct {
-	servingError atomic.Pointer[error] // The result of CheckServing for the latest status.
+	servingError      atomic.Pointer[error] // The result of CheckServing for the latest status.
+	servesAnyKeyspace atomic.Bool
 
 	mutex             sync.Mutex
 	baselinesMs       map[string]float64 // By peer name.
@@ -47,6 +48,9 @@ func (s *server) checkServing() error {
 	if !s.IsReady() {
 		return command.Error("LOADING this node has not joined a cluster")
 	}
+	if s.health.servesAnyKeyspace.Load() {
+		return nil
+	}
 	if err := s.health.servingError.Load(); err != nil && *err != nil {
 		return fmt.Errorf("CLUSTERDOWN %w", *err)
 	}
@@ -59,6 +63,7 @@ func (s *server) addHealthToStatus(result *status.Node) {
 	result.IsReady = result.IsReady && !result.IsRemoved
 	h, now := &s.health, time.Now()
 	h.servingError.Store(new(result.CheckServing()))
+	h.servesAnyKeyspace.Store(servesAnyKeyspace(result))
 	result.IsUnconfirmed, result.IsDraining = s.settings.getConfirmation() != settingssync.Confirmed, result.IsDraining || s.slotMonitor.IsStopping()
 	result.IsReady = result.IsReady && !result.IsUnconfirmed
 
@@ -116,8 +121,10 @@ func (s *server) getProtocolForDiagnosis(engine *replica.Engine) status.Protocol
 			failedVoterCount++
 		}
 	}
-	toleratedCount := (len(s.GetCluster().GetVoters(0)) - 1) / 2
-	if failedVoterCount >= max(toleratedCount, 1) || s.slotMonitor.GetHealth() >= slotmap.Unleased {
+	cluster := s.GetCluster()
+	firstRange, _ := cluster.GetKeyspaceRanges(engine.GetKeyspace())
+	toleratedCount := (len(cluster.GetVoters(firstRange)) - 1) / 2
+	if failedVoterCount >= max(toleratedCount, 1) || s.slotMonitor.GetHealth() >= slotmap.Unleased || !s.GetSlotMap().CanServeKeyspace(engine.GetKeyspace()) {
 		return engine.GetStatus()
 	}
 	return result

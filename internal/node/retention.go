@@ -35,7 +35,10 @@ func (s *server) getRetention(context.Context, struct{}) (retentionReply, error)
 // listRetentionPeers returns the oldest other nodes of the sites whose retention self shares.
 func listRetentionPeers(cluster *topology.Cluster, self *topology.Node) (peers []*topology.Node) {
 	for _, site := range cluster.Sites {
-		if site.Name != self.Site && (!site.IsVoter || !cluster.FindSite(self.Site).IsVoter) {
+		votesInSameKeyspace := slices.ContainsFunc(cluster.Keyspaces, func(keyspace topology.Keyspace) bool {
+			return slices.Contains(keyspace.VoterSites, site.Name) && slices.Contains(keyspace.VoterSites, self.Site)
+		})
+		if site.Name != self.Site && (!site.IsVoter || !cluster.FindSite(self.Site).IsVoter) && !votesInSameKeyspace {
 			continue
 		}
 		ids := slices.DeleteFunc(slices.Sorted(slices.Values(cluster.GetSiteNodes(site.Name))), func(id topology.NodeID) bool { return id == self.ID })

@@ -45,10 +45,11 @@ type siteView struct {
 
 // clusterView is the data of the page.
 type clusterView struct {
-	NodeName        string     `json:"node"`
-	ConfigVersion   uint64     `json:"config_version"`
-	LatencyBoundsMs []float64  `json:"latency_bounds_ms"`
-	Sites           []siteView `json:"sites"`
+	Keyspaces       []admin.KeyspaceReport `json:"keyspaces,omitempty"`
+	NodeName        string                 `json:"node"`
+	ConfigVersion   uint64                 `json:"config_version"`
+	LatencyBoundsMs []float64              `json:"latency_bounds_ms"`
+	Sites           []siteView             `json:"sites"`
 	// Findings is nil until every site has answered or failed to.
 	Findings []admin.Finding `json:"findings"`
 }
@@ -132,7 +133,7 @@ func (d *dashboard) describeCluster(context.Context, struct{}) (clusterView, err
 		nodes, isComplete = append(nodes, cache.view.Nodes...), isComplete && cache.hasResult
 	}
 	if isComplete {
-		result.Findings = admin.ListFindings(cluster, nodes)
+		result.Findings, result.Keyspaces = admin.ListFindings(cluster, nodes), admin.SummarizeKeyspaces(cluster, nodes)
 	}
 	d.caches = caches
 	return result, nil

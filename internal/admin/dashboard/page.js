@@ -130,6 +130,14 @@ function createRow(site, state, traffic, bounds) {
     ...cells.map((children) => createElement("td", "", ...(site.reachable_node_count ? children : [missing]))));
 }
 
+function createKeyspaceRow(keyspace) {
+  let state = keyspace.ready_node_count === keyspace.node_count ? ["normal", "Ready"] : ["warning", "Some nodes are not ready"];
+  if (keyspace.down_range_count) state = ["critical", `${formatNumber(keyspace.down_range_count)} ranges are down`];
+  const sites = keyspace.sites ? `${shortenList(keyspace.sites).join(", ")}${keyspace.forwarding ? "; others forward" : ""}` : "all";
+  const cells = [keyspace.prefix || missing, sites, `${keyspace.ready_node_count}/${keyspace.node_count}`, keyspace.ready_node_count ? formatDuration(keyspace.lead_ms) : missing];
+  return createElement("tr", "", createElement("td", "", keyspace.name), createElement("td", ...state), ...cells.map((text) => createElement("td", "", text)));
+}
+
 function shortenList(texts) {
   return texts.length > maxListLength ? [...texts.slice(0, maxListLength), `and ${texts.length - maxListLength} more`] : texts;
 }
@@ -145,7 +153,7 @@ function showText(id, className, text) {
   updateChildren(Object.assign(document.getElementById(id), { className }), [new Text(text)]);
 }
 
-function showCluster({ node, config_version: version, latency_bounds_ms: bounds, sites, findings }) {
+function showCluster({ node, config_version: version, latency_bounds_ms: bounds, sites, findings, keyspaces }) {
   const delays = sites.flatMap((site) => site.write_delays ?? []).sort((left, right) => right.blocking_ms - left.blocking_ms);
   const traffic = sites.map(measureTraffic);
   const total = traffic.reduce(addTraffic);
@@ -161,6 +169,8 @@ function showCluster({ node, config_version: version, latency_bounds_ms: bounds,
   updateChildren(document.getElementById("findings"), (findings ?? []).map(createFinding));
   updateChildren(document.getElementById("totals"), Object.entries(trafficColumns).map(([name, getContent]) =>
     createElement("div", "", createElement("dt", "", name), createElement("dd", "", formatTraffic(getContent, total, bounds)))));
+  document.getElementById("keyspace-table").hidden = !keyspaces;
+  updateChildren(document.getElementById("keyspaces"), (keyspaces ?? []).map(createKeyspaceRow));
   updateChildren(document.getElementById("sites"),
     sites.map((site, index) => createRow(site, describeState(site, findings ?? [], delays), traffic[index], bounds)));
 }

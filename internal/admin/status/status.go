@@ -41,6 +41,8 @@ type Node struct {
 	// DiskProbeMs is the shorter of the last two probes of the disk, or the age of one that is stalled.
 	DiskProbeMs        float64   `json:"disk_probe_ms"`
 	ConnectionProblems []Problem `json:"connection_problems,omitempty"`
+	// Keyspaces is empty without regional keyspaces. Otherwise it has the global one too.
+	Keyspaces []Keyspace `json:"keyspaces,omitempty"`
 	Protocol
 	Resources
 	Storage

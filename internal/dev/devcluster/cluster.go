@@ -34,6 +34,7 @@ type Options struct {
 	AsymmetrySeed int
 	NodesPerSite  int
 	RangeCount    int
+	Keyspaces     []config.KeyspaceEntry
 	// BasePort is the client port of the first node. By default free ports are chosen.
 	BasePort int
 	// Settings are KEY=VALUE assignments to cluster.toml. They persist in Directory.

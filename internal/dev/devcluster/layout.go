@@ -20,6 +20,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/dev/wan"
 )
 
@@ -90,6 +91,7 @@ func (m *Manifest) createLayout(options Options) (*config.File, error) {
 		file.AddSite(site, slices.Repeat([]string{loopbackHost}, nodesPerSite), config.NewPorts(options.BasePort))
 	}
 	file.ChooseStandbys()
+	file.Keyspaces = options.Keyspaces
 	return file, writeJSON(m.GetTopologyPath(), topology)
 }
 
@@ -119,6 +121,7 @@ func (m *Manifest) reuseLayout(options Options) (*config.File, error) {
 	}
 	compare("nodes per site", options.NodesPerSite != 0, strconv.Itoa(options.NodesPerSite), strconv.Itoa(len(file.Nodes)/max(1, len(file.Sites))))
 	compare("range count", options.RangeCount != 0, strconv.Itoa(options.RangeCount), strconv.Itoa(file.RangeCount))
+	compare("keyspace list", options.Keyspaces != nil, fmt.Sprint(options.Keyspaces), fmt.Sprint(file.Keyspaces))
 	compare("base port", options.BasePort != 0, strconv.Itoa(options.BasePort), basePort)
 	compare("TLS", options.UsesTLS && file.CredentialsDirectory == "", "on", "TLS off")
 	compare("non-voter directory", options.NonVoterDirectory != "", options.NonVoterDirectory,
@@ -242,7 +245,7 @@ func (m *Manifest) describeNodes(configuration *config.Config, options Options) 
 	for index, node := range cluster.Nodes {
 		site := cluster.FindSite(node.Site)
 		dataParent := m.getPath("data")
-		if !site.IsVoter {
+		if !site.IsVoter && !slices.ContainsFunc(cluster.Keyspaces, func(keyspace topology.Keyspace) bool { return slices.Contains(keyspace.VoterSites, site.Name) }) {
 			dataParent = cmp.Or(m.NonVoterDirectory, dataParent)
 		}
 		// Offsets are distinct, alternate in sign and reach 80% of the bound.

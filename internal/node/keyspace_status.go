@@ -1,0 +1,42 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/engine/settingssync"
+)
+
+// describeEngines returns the merged result of getProtocol, and status.Node.Keyspaces. Of a keyspace that this site does
+// not hold, only the forwarded commands count: its state says nothing of this node's health.
+func (s *server) describeEngines(cluster *topology.Cluster, getProtocol func(*replica.Engine) status.Protocol) (status.Protocol, []status.Keyspace) {
+	shardsByKeyspace := map[topology.KeyspaceID][]status.Protocol{}
+	s.callShards(func(engine *replica.Engine) {
+		shardsByKeyspace[engine.GetKeyspace()] = append(shardsByKeyspace[engine.GetKeyspace()], getProtocol(engine))
+	})
+	var states []status.Protocol
+	var keyspaces []status.Keyspace
+	for id := range cluster.CountKeyspaces() {
+		state, keyspace := status.MergeShards(shardsByKeyspace[id]), cluster.GetKeyspace(id)
+		if !keyspace.HasSite(s.self.Site) {
+			states = append(states, status.Protocol{IsReady: true, ClockBoundMs: states[0].ClockBoundMs, Counters: state.Counters})
+			continue
+		}
+		if states = append(states, state); len(cluster.Keyspaces) > 0 {
+			described := status.NewKeyspace(keyspace.GetName(), &state, s.settings.getKeyspaceConfirmation(id) != settingssync.Confirmed)
+			for rangeID, end := cluster.GetKeyspaceRanges(id); rangeID < end; rangeID++ {
+				described.StoredKeyCount += s.store.CountKeys(rangeID)
+			}
+			keyspaces = append(keyspaces, described)
+		}
+	}
+	return status.MergeShards(states), keyspaces
+}
+
+// servesAnyKeyspace reports whether a node that refuses some commands still serves a whole keyspace. Its health checks then
+// pass, so that they do not turn away that keyspace's clients.
+func servesAnyKeyspace(state *status.Node) bool {
+	return !state.IsRemoved && slices.ContainsFunc(state.Keyspaces, func(keyspace status.Keyspace) bool { return !keyspace.IsRefusing() })
+}
