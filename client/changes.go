@@ -5,12 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 var (
@@ -53,11 +55,16 @@ type ChangeConsumer struct {
 const cursorSaveInterval = time.Second
 
 // GetCursor returns a position that follows every write that was visible before the call, and precedes every write that
-// starts after it.
-func (c *Client) GetCursor(ctx context.Context) (_ Cursor, err error) {
+// starts after it. It is of the global keyspace, which has every key unless the cluster has regional keyspaces.
+func (c *Client) GetCursor(ctx context.Context) (Cursor, error) {
+	return c.GetKeyspaceCursor(ctx, topology.GlobalKeyspaceName)
+}
+
+// GetKeyspaceCursor is GetCursor for the named keyspace, which the home site must serve.
+func (c *Client) GetKeyspaceCursor(ctx context.Context, keyspace string) (_ Cursor, err error) {
 	ctx, finishCall := c.bindToClose(ctx)
 	defer func() { err = finishCall(err) }()
-	stream, err := c.connectChangeStream(ctx)
+	stream, err := c.connectChangeStream(ctx, keyspace)
 	if err != nil {
 		return nil, err
 	}
@@ -70,6 +77,7 @@ func (c *Client) GetCursor(ctx context.Context) (_ Cursor, err error) {
 }
 
 // FollowChanges delivers every write after cursor of the keys that the user may read, until ctx ends or an error occurs.
+// It covers the keyspace of cursor, and logs any others that the cluster has with package slog.
 // It connects to the nodes' admin ports, and continues at other nodes after a failure.
 func (c *Client) FollowChanges(ctx context.Context, cursor Cursor, consumer ChangeConsumer) (err error) {
 	ctx, finishCall := c.bindToClose(ctx)
@@ -84,9 +92,12 @@ func (c *Client) FollowChanges(ctx context.Context, cursor Cursor, consumer Chan
 	if consumer.HandleChanges == nil {
 		return errors.New("expected a function in ChangeConsumer.HandleChanges")
 	}
-	stream, err := c.connectChangeStream(ctx)
+	stream, err := c.connectChangeStream(ctx, start.Keyspace)
 	if err != nil {
 		return err
+	}
+	if omission := stream.GetCoverage().Describe(); omission != "" {
+		slog.InfoContext(ctx, "the change stream of leasekv "+omission)
 	}
 	var savedAt time.Time
 	return stream.Read(ctx, changestream.ReadOptions{Cursor: start, Match: consumer.Pattern}, changestream.Consumer{
@@ -146,9 +157,9 @@ func convertChanges(changes []changestream.Change) (converted []Change) {
 	return converted
 }
 
-func (c *Client) connectChangeStream(ctx context.Context) (_ *changestream.Client, err error) {
+func (c *Client) connectChangeStream(ctx context.Context, keyspace string) (_ *changestream.Client, err error) {
 	options := changestream.Options{
-		Config: c.configuration, Site: c.site, Access: security.ClientAccess{UserName: c.identity.UserName, Password: c.identity.Password},
+		Config: c.configuration, Site: c.site, Keyspace: keyspace, Access: security.ClientAccess{UserName: c.identity.UserName, Password: c.identity.Password},
 	}
 	if c.getTLSConfig != nil {
 		if options.Access.TLSConfig, err = c.getTLSConfig(); err != nil {
@@ -163,5 +174,10 @@ func (c *Client) connectChangeStream(ctx context.Context) (_ *changestream.Clien
 			return nil, errors.Join(errors.New("no node has reported the cluster's admin addresses; set Options.ConfigPath"), ctx.Err())
 		}
 	}
-	return changestream.Connect(ctx, options)
+	stream, err := changestream.Connect(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	_, err = c.locateKeys([]string{stream.GetCoverage().Keyspace.Prefix}) // The changes would reach the home site.
+	return stream, err
 }

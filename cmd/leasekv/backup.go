@@ -33,6 +33,9 @@ func (f *dataAccessFlags) openBackupAndCluster(ctx context.Context, location str
 	if err == nil {
 		client, err = changestream.Connect(ctx, options)
 	}
+	if err == nil && describeOmission(client) != "" {
+		printWarning(describeOmission(client))
+	}
 	return store, options, client, err
 }
 

@@ -49,6 +49,9 @@ func (f *keyOutputFlags) connect(ctx context.Context) (*changestream.Client, *sl
 	client, err := changestream.ConnectWithRetries(ctx, options, func(err error) {
 		logger.Warn("waiting for a node", "timeout", f.Timeout.String(), "error", err)
 	})
+	if err == nil && describeOmission(client) != "" {
+		logger.Warn(describeOmission(client))
+	}
 	return client, logger, err
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/base/textfile"
 	"github.com/leasekv/leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/datatools/bulk"
 	"github.com/leasekv/leasekv/internal/datatools/importer"
 )
@@ -63,6 +64,9 @@ func (c *importCommand) Run(ctx context.Context, output io.Writer) error {
 	if err := c.openHistory(ctx, options, job); err != nil {
 		return err
 	}
+	if c.CheckpointPath != "" { // The checkpoint has the cursor of one keyspace.
+		options.Keyspace = cmp.Or(options.Keyspace, topology.GlobalKeyspaceName)
+	}
 	writer, err := bulk.Connect(ctx, options, c.MaxRate)
 	if err != nil {
 		return err
@@ -87,9 +91,11 @@ func (c *importCommand) openHistory(ctx context.Context, options changestream.Op
 	defer cancel()
 	client, err := changestream.Connect(startContext, options)
 	if err == nil {
-		job.History = client
+		if job.History = client; c.Keyspace == "" && c.CheckpointPath == "" && len(client.GetCoverage().Omitted) > 0 {
+			printWarning("this import writes keys of every keyspace, but detects a forced recovery only in the global one; --keyspace selects one keyspace")
+		}
 		job.Start, err = client.GetTransientCursor(startContext)
-	} else if c.CheckpointPath != "" {
+	} else if c.CheckpointPath != "" || c.Keyspace != "" {
 		return err
 	}
 	if err != nil {

@@ -33,7 +33,7 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	checkpoint, err := c.openCheckpoint(client.GetClusterID())
+	checkpoint, err := c.openCheckpoint(client.GetClusterID(), client.GetCoverage().GetRegionalName())
 	if err != nil {
 		return fmt.Errorf("nothing was written: %w", err)
 	}
@@ -42,7 +42,7 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 		outcomeOutput = os.Stderr
 	}
 	job := &backup.RestoreJob{
-		Cluster: client, Store: store, Time: c.Time, Match: c.Match, Overwrites: c.Overwrites, IsDryRun: c.IsDryRun,
+		Cluster: client, Store: store, Time: c.Time, Match: c.Match, Overwrites: c.Overwrites, IsDryRun: c.IsDryRun, IsKeyspaceNamed: c.Keyspace != "",
 		NodeCount: len(options.Config.Cluster.GetSiteNodes(client.GetSite())),
 		ConnectWriter: func(ctx context.Context) (bulk.Submitter, error) {
 			if err := checkpoint.takeOverFile(); err != nil {

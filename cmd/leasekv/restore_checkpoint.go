@@ -44,7 +44,7 @@ type restoreCheckpoint struct {
 const pendingInfix = ".pending-"
 
 // openCheckpoint returns the checkpoint of the run that this one continues, or else one without a cursor.
-func (c *restoreCommand) openCheckpoint(clusterID uint64) (*restoreCheckpoint, error) {
+func (c *restoreCommand) openCheckpoint(clusterID uint64, keyspace string) (*restoreCheckpoint, error) {
 	requested := &restoreSelection{Match: []byte(c.Match), IsLatest: c.Time.IsZero()}
 	if !requested.IsLatest {
 		requested.Time = changestream.Time(c.Time.UnixMilli())
@@ -52,7 +52,7 @@ func (c *restoreCommand) openCheckpoint(clusterID uint64) (*restoreCheckpoint, e
 	checkpoint := &restoreCheckpoint{cursorFile: cursorFile{Restore: requested}, path: c.CheckpointPath, isDefault: c.CheckpointPath == ""}
 	if checkpoint.isDefault {
 		var err error
-		if checkpoint.path, err = createDefaultCheckpointPath(clusterID, c.Match); err != nil {
+		if checkpoint.path, err = createDefaultCheckpointPath(clusterID, keyspace, c.Match); err != nil {
 			printWarning(fmt.Sprintf("without --checkpoint-file, a repeated run will undo the writes that this one skips: %v", err))
 			return checkpoint, nil
 		}
@@ -113,7 +113,7 @@ func (c *restoreCheckpoint) listPendingPaths() ([]string, error) {
 }
 
 // createDefaultCheckpointPath creates only the directory. After an error, the path is empty.
-func createDefaultCheckpointPath(clusterID uint64, match string) (string, error) {
+func createDefaultCheckpointPath(clusterID uint64, keyspace, match string) (string, error) {
 	cacheDirectory, err := os.UserCacheDir()
 	if err != nil {
 		return "", err
@@ -122,7 +122,7 @@ func createDefaultCheckpointPath(clusterID uint64, match string) (string, error)
 	if err := os.MkdirAll(directory, disk.PrivateDirectoryMode); err != nil {
 		return "", err
 	}
-	return filepath.Join(directory, fmt.Sprintf("restore-%s-%x.json", topology.FormatID(clusterID), matchHash[:8])), nil
+	return filepath.Join(directory, fmt.Sprintf("restore-%s%s-%x.json", keyspace, topology.FormatID(clusterID), matchHash[:8])), nil
 }
 
 // checkContinuation returns an error unless s selects what an unfinished run does. recorded is nil in a file that has only a cursor.

@@ -37,6 +37,8 @@ type Options struct {
 	// Site is the site to read from. The default is that of the cursor, or else the one whose node answers first.
 	// Other sites serve only the ranges that this one cannot.
 	Site string
+	// Keyspace names the only keyspace to read. The default is the global one.
+	Keyspace string
 	// UnavailableTimeout ends a read when no node has served one of the ranges for that long. The default is a minute.
 	UnavailableTimeout time.Duration
 }
@@ -66,11 +68,15 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	options.UnavailableTimeout = cmp.Or(options.UnavailableTimeout, time.Minute)
 	c := &Client{options: options}
 	first := c.findFirstNode(ctx)
-	if first.err != nil {
+	if _, isUnknown := errors.AsType[unknownKeyspaceError](first.err); isUnknown {
+		return nil, first.err
+	} else if first.err != nil {
 		return nil, fmt.Errorf("%w: node %s: %w", errNoServingNode, first.node.Name, first.err)
 	}
-	if c.initial, c.site = first.reply, cmp.Or(options.Site, first.node.Site); c.initial.Cluster.FindSite(c.site) == nil {
-		return nil, fmt.Errorf("site %q is not in the cluster", c.site)
+	var err error
+	c.initial = first.reply
+	if c.site, err = c.selectSite(first.node.Site); err != nil {
+		return nil, err
 	}
 	return c, nil
 }
@@ -93,7 +99,8 @@ func (c *Client) findFirstNode(ctx context.Context) (best probeResult) {
 		if result.err == nil && result.reply.CanServe {
 			return result
 		}
-		if _, isResponse := errors.AsType[*adminhttp.ResponseError](result.err); best.node == nil || best.err != nil && (result.err == nil || isResponse) {
+		_, isResponse := errors.AsType[*adminhttp.ResponseError](result.err)
+		if _, isUnknown := errors.AsType[unknownKeyspaceError](result.err); best.node == nil || best.err != nil && (result.err == nil || isResponse || isUnknown) {
 			best = result
 		}
 	}
@@ -121,8 +128,8 @@ func (c *Client) probeNode(ctx context.Context, node *topology.Node, request Req
 		result.err = fmt.Errorf("decode the reply of %s to POST %s: %w", node.AdminAddress, ClusterPath, err)
 	} else if result.reply.Cluster == nil {
 		result.err = fmt.Errorf("the reply to %s has no cluster", ClusterPath)
-	} else if result.err == nil {
-		result.err = result.reply.checkVersion()
+	} else if result.err = result.reply.checkVersion(); result.err == nil {
+		result.err = result.reply.selectKeyspace(c.getKeyspaceName(), node.Site)
 	}
 	return result
 }
@@ -147,7 +154,7 @@ func (c *Client) RequestRetention(ctx context.Context) error {
 // GetClusterID returns the ID that the cluster got at its bootstrap.
 func (c *Client) GetClusterID() uint64 { return c.initial.ClusterID }
 
-// GetRangeCount returns the cluster's number of ranges.
+// GetRangeCount returns the keyspace's number of ranges.
 func (c *Client) GetRangeCount() int { return c.initial.Cluster.RangeCount }
 
 // GetSite returns the site that the client reads from, unless a cursor names another.
@@ -169,7 +176,7 @@ func (c *Client) newRequest(match string) Request {
 }
 
 func (c *Client) newCursor() *Cursor {
-	return &Cursor{ClusterID: c.GetClusterID(), Site: c.site, Ranges: make([]RangeCursor, c.GetRangeCount())}
+	return &Cursor{ClusterID: c.GetClusterID(), Keyspace: c.GetCoverage().GetRegionalName(), Site: c.site, Ranges: make([]RangeCursor, c.GetRangeCount())}
 }
 
 // ReadOptions select what Read delivers.
@@ -196,6 +203,11 @@ func (c *Client) Read(ctx context.Context, options ReadOptions, consumer Consume
 	if cursor.ClusterID != c.GetClusterID() || len(cursor.Ranges) != c.GetRangeCount() {
 		return fmt.Errorf("%w: it has cluster ID %s and %d ranges, expected %s and %d", ErrHistoryReplaced,
 			topology.FormatID(cursor.ClusterID), len(cursor.Ranges), topology.FormatID(c.GetClusterID()), c.GetRangeCount())
+	}
+	if coverage := c.GetCoverage(); cursor.Keyspace != coverage.GetRegionalName() {
+		return fmt.Errorf("the cursor is of keyspace %s, but keyspace %s is selected", cmp.Or(cursor.Keyspace, topology.GlobalKeyspaceName), coverage.GetName())
+	} else if err := coverage.CheckPattern(options.Match); err != nil {
+		return err
 	}
 	if c.options.Site != "" || c.initial.Cluster.FindSite(cursor.Site) == nil {
 		cursor.Site = c.site

@@ -17,6 +17,8 @@ type RangeCursor struct {
 // Cursor is a reader's progress in a cluster. It is valid at every node, and is stored as JSON.
 type Cursor struct {
 	ClusterID uint64 `json:"cluster_id,string"`
+	// Keyspace is empty for the global one.
+	Keyspace string `json:"keyspace,omitempty"`
 	// Site retains the history for this reader. It is the default of a later Read.
 	Site string `json:"site"`
 	// Ranges is indexed by range.

@@ -59,6 +59,9 @@ func (e *exporter) hasExpired(r Record) bool {
 // Export passes each key that matches and existed at one time to addRecords, once. It returns that time, which is
 // after the start of the call. It calls addRecords concurrently, and fails if a node does after the first record.
 func (c *Client) Export(ctx context.Context, match string, addRecords func([]Record) error) (Time, error) {
+	if err := c.GetCoverage().CheckPattern(match); err != nil {
+		return 0, err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	e := newExporter(c, match, c.newCursor())
 	defer func() {

@@ -52,10 +52,14 @@ type ClusterReply struct {
 	Cluster   *topology.Cluster `json:"cluster"`
 	// CanServe is set if the node has most of its leases.
 	CanServe bool `json:"can_serve"`
+	// RegionalCanServe is CanServe, which concerns the global keyspace, for each element of Cluster.Keyspaces.
+	RegionalCanServe []bool `json:"regional_can_serve,omitempty"`
 	// KeyPatterns limit the keys that the user may read, unless they are nil.
 	KeyPatterns [][]byte `json:"key_patterns"`
 	// WireVersion is the node's highest, and is zero before 8.
 	WireVersion int `json:"wire_version,omitempty"`
+
+	firstRange topology.RangeID // Set by selectKeyspace.
 }
 
 // Progress is the cursor of one range. In a frame, a zero position marks a proof, which leaves the position unchanged.

@@ -24,6 +24,7 @@ const (
 type nodeResponse struct {
 	body       io.ReadCloser
 	rangeCount int
+	firstRange topology.RangeID
 	cancel     context.CancelCauseFunc
 	// silenceTimer runs only while the reader waits for the node.
 	silenceTimer   *time.Timer
@@ -31,14 +32,14 @@ type nodeResponse struct {
 }
 
 func (c *Client) sendRequest(ctx context.Context, node *topology.Node, path string, request Request) (_ *nodeResponse, err error) {
-	r := &nodeResponse{rangeCount: c.GetRangeCount(), silenceTimeout: followSilenceTimeout}
+	r := &nodeResponse{rangeCount: c.GetRangeCount(), firstRange: c.initial.firstRange, silenceTimeout: followSilenceTimeout}
 	if path == SnapshotPath {
 		r.silenceTimeout = snapshotSilenceTimeout
 	}
 	ctx, r.cancel = context.WithCancelCause(ctx)
 	r.silenceTimer = time.AfterFunc(r.silenceTimeout, func() { r.cancel(fmt.Errorf("no data within the timeout of %v", r.silenceTimeout)) })
 	defer r.silenceTimer.Stop()
-	if r.body, err = c.postRequest(ctx, node, path, request); err != nil {
+	if r.body, err = c.postRequest(ctx, node, path, request.addFirstRange(r.firstRange)); err != nil {
 		r.cancel(nil)
 		return nil, err
 	}
@@ -65,7 +66,11 @@ func (r *nodeResponse) readFrame() (*Frame, error) {
 	if _, err := io.ReadFull(r, data); err != nil {
 		return nil, err
 	}
-	return DecodeFrame(data, r.rangeCount)
+	frame, err := DecodeFrame(data, int(r.firstRange)+r.rangeCount)
+	if err == nil && r.firstRange > 0 {
+		err = frame.subtractFirstRange(r.firstRange)
+	}
+	return frame, err
 }
 
 func (r *nodeResponse) closeBody() {

@@ -102,7 +102,7 @@ func (c changeSource) DescribeCluster() (changestream.ClusterReply, error) {
 		return changestream.ClusterReply{}, errors.New("this node is starting")
 	default:
 		return changestream.ClusterReply{
-			ClusterID: s.directory.GetClusterID(), Cluster: cluster, CanServe: s.GetSlotMap().CanServe,
+			ClusterID: s.directory.GetClusterID(), Cluster: cluster, CanServe: s.GetSlotMap().CanServe, RegionalCanServe: s.GetSlotMap().RegionalCanServe,
 			WireVersion: int(s.transport.GetStatistics().SupportedVersions.Max),
 		}, nil
 	}

@@ -42,7 +42,7 @@ func (r *response) readRequest(request *http.Request) error {
 }
 
 func (r *response) checkRequest(cluster changestream.ClusterReply) error {
-	switch rangeCount := cluster.Cluster.RangeCount; {
+	switch rangeCount := cluster.Cluster.CountAllRanges(); {
 	case r.request.ClusterID != cluster.ClusterID:
 		return fmt.Errorf("cluster_id is %d, expected %d", r.request.ClusterID, cluster.ClusterID)
 	case len(r.request.Match) > command.MaxKeySize:

@@ -35,6 +35,7 @@ type Cluster interface {
 	GetClusterID() uint64
 	GetRangeCount() int
 	GetKeyPatterns() []string
+	GetCoverage() changestream.Coverage
 	GetCurrentCursor(ctx context.Context) (*changestream.Cursor, error)
 	Read(ctx context.Context, options changestream.ReadOptions, consumer changestream.Consumer) error
 }
@@ -156,7 +157,10 @@ func (j *CreateJob) takeOverBackup(ctx context.Context, runID string) (*manifest
 				return fmt.Errorf("%w: %s is missing", ErrDamaged, manifestName)
 			}
 			m.ClusterID, m.RangeCount, m.KeyPatterns = j.Cluster.GetClusterID(), j.Cluster.GetRangeCount(), j.Cluster.GetKeyPatterns()
-			m.FirstExactTime = 1
+			m.FirstExactTime, m.Coverage = 1, j.Cluster.GetCoverage()
+			if m.GetRegionalName() != "" {
+				m.FormatVersion = keyspaceFormatVersion
+			}
 		}
 		// Both times have passed, and the run covers its target time.
 		m.FirstExactTime = cmp.Or(m.FirstExactTime, min(getLatestTime(present), changestream.Time(j.targetTime.Load())))
@@ -179,6 +183,9 @@ func (j *CreateJob) takeOverBackup(ctx context.Context, runID string) (*manifest
 func (j *CreateJob) checkSource(m *manifest) error {
 	if clusterID := j.Cluster.GetClusterID(); m.ClusterID != clusterID {
 		return fmt.Errorf("the backup is of cluster %s, not %s; use another location", topology.FormatID(m.ClusterID), topology.FormatID(clusterID))
+	}
+	if name := j.Cluster.GetCoverage().GetName(); m.GetName() != name {
+		return fmt.Errorf("the backup is of keyspace %s, not %s; use another location", m.GetName(), name)
 	}
 	if patterns := j.Cluster.GetKeyPatterns(); !slices.Equal(m.KeyPatterns, patterns) {
 		return fmt.Errorf("the backup has %s, but the user reads %s; use another location", describeKeys(m.KeyPatterns), describeKeys(patterns))

@@ -170,7 +170,7 @@ func TestDamageToAnyObjectIsRefusedBeforeWrites(t *testing.T) {
 }
 
 func TestLaterFormatVersionIsRefused(t *testing.T) {
-	content, err := (&manifest{FormatVersion: hashFormatVersion + 1}).encodeContent()
+	content, err := (&manifest{FormatVersion: keyspaceFormatVersion + 1}).encodeContent()
 	require.NoError(t, err)
 	_, err = decodeManifest(content)
 	require.ErrorContains(t, err, "format version 3")

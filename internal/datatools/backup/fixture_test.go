@@ -93,6 +93,7 @@ type modelValue struct {
 
 // modelCluster implements Cluster with one log for all ranges. Each entry, and each checkpoint, takes one millisecond.
 type modelCluster struct {
+	coverage    changestream.Coverage
 	id          uint64
 	rangeCount  int
 	keyPatterns []string
@@ -114,7 +115,9 @@ func newModelCluster(rangeCount int) *modelCluster {
 func (c *modelCluster) GetClusterID() uint64     { return c.id }
 func (c *modelCluster) GetRangeCount() int       { return c.rangeCount }
 func (c *modelCluster) GetKeyPatterns() []string { return c.keyPatterns }
-func (c *modelCluster) getLastIndex() uint64     { return uint64(len(c.log) - 1) }
+
+func (c *modelCluster) GetCoverage() changestream.Coverage { return c.coverage }
+func (c *modelCluster) getLastIndex() uint64               { return uint64(len(c.log) - 1) }
 
 func (c *modelCluster) writeRecord(record changestream.Record) changestream.Time {
 	return c.appendChange(changestream.Change{Record: record})

@@ -20,7 +20,9 @@ import (
 const (
 	// A backup has formatVersion until its first hash, so that earlier releases read it for as long as they can.
 	formatVersion, hashFormatVersion = 1, 2
-	manifestName                     = "manifest"
+	// keyspaceFormatVersion marks a backup of a regional keyspace, whose keys an earlier release would restore to every site.
+	keyspaceFormatVersion = 3
+	manifestName          = "manifest"
 )
 
 // ErrDamaged marks an object that is missing, or differs from what was written.
@@ -51,7 +53,9 @@ type manifest struct {
 	RangeCount    int    `json:"range_count"`
 	// KeyPatterns are those of the user who reads the cluster, or empty for all keys. The backup says nothing of other keys.
 	KeyPatterns []string `json:"key_patterns,omitempty"`
-	Windows     []window `json:"windows"`
+	// The backup also says nothing of the keys outside Coverage.
+	changestream.Coverage
+	Windows []window `json:"windows"`
 	// The catalog is the segments of Pages, followed by Segments.
 	Pages        []objectReference `json:"pages"`
 	Segments     []segment         `json:"segments"`
@@ -86,8 +90,8 @@ func decodeManifest(content []byte) (*manifest, error) {
 	}
 	m := new(manifest)
 	err := json.Unmarshal(document, m)
-	if m.FormatVersion != formatVersion && m.FormatVersion != hashFormatVersion {
-		return nil, refusalError{fmt.Errorf("the backup has format version %d, and this release reads versions %d and %d", m.FormatVersion, formatVersion, hashFormatVersion)}
+	if m.FormatVersion < formatVersion || m.FormatVersion > keyspaceFormatVersion {
+		return nil, refusalError{fmt.Errorf("the backup has format version %d, and this release reads versions %d to %d", m.FormatVersion, formatVersion, keyspaceFormatVersion)}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, manifestName, err)
@@ -125,7 +129,7 @@ func updateManifest(ctx context.Context, store objectstore.Store, change func(*m
 func (m *manifest) appendSegments(segments []segment, cursor *changestream.Cursor) {
 	for _, next := range segments {
 		if slices.ContainsFunc(next.Files, func(file *dataFile) bool { return file.HasHash }) {
-			m.FormatVersion = hashFormatVersion
+			m.FormatVersion = max(m.FormatVersion, hashFormatVersion)
 		}
 		m.LastSequence++
 		next.Sequence = m.LastSequence

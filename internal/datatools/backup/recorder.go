@@ -102,6 +102,7 @@ func (r *recorder) commitSegments(segments []segment, cursor *changestream.Curso
 		}
 		if m.CommitCount != commitCount {
 			m.appendSegments(segments, cursor)
+			m.addOmittedKeyspaces(r.job.Cluster.GetCoverage())
 			m.CommitCount, m.IsFinished = commitCount, hasReachedTarget && m.SnapshotTime == 0
 		}
 		if !m.hasFullPage() {

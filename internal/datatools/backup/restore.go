@@ -30,6 +30,8 @@ type RestoreJob struct {
 	Match string
 	// Without Overwrites, the job fails if a matching key exists.
 	Overwrites bool
+	// IsKeyspaceNamed is set if the operator has chosen the keyspace of Cluster, which is the only one that the job changes.
+	IsKeyspaceNamed bool
 	// IsDryRun reports what the job would change with Overwrites.
 	IsDryRun bool
 	// NodeCount is the number of nodes of a site, each of which needs several files in progress.
@@ -57,6 +59,9 @@ type RestoreJob struct {
 // Run writes nothing until it has verified every file that it needs. It succeeds once each key has an outcome.
 // The report is nil if it failed before the first write.
 func (j *RestoreJob) Run(ctx context.Context) (_ *RestoreReport, err error) {
+	if err := j.Cluster.GetCoverage().CheckPattern(j.Match); err != nil {
+		return nil, refusalError{err}
+	}
 	j.Progress.beginStep("reading the cluster's position", 0)
 	start := j.Start
 	if start == nil {
@@ -96,14 +101,18 @@ func (j *RestoreJob) restoreKeys(ctx context.Context) error {
 		return err
 	}
 	defer state.Close()
+	if err := j.checkTargetKeyspace(state.catalog.manifest); err != nil {
+		return err
+	}
 	if j.ReportSource != nil {
 		if err := j.ReportSource(state.catalog.ClusterID, state.point.time); err != nil {
 			return err
 		}
 	}
 	state.expiryTime = max(state.expiryTime, j.fence.beganAt)
+	target := j.Cluster.GetCoverage()
 	isMatch := func(key []byte) bool {
-		return (j.Match == "" || glob.Match([]byte(j.Match), key)) && matchesPatterns(state.catalog.KeyPatterns, key)
+		return (j.Match == "" || glob.Match([]byte(j.Match), key)) && matchesPatterns(state.catalog.KeyPatterns, key) && state.catalog.HasKey(key) && target.HasKey(key)
 	}
 	if err := j.indexLiveKeys(ctx, state, isMatch); err != nil {
 		return err

@@ -5,22 +5,28 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/datatools/objectstore"
 )
 
 // Summary describes a backup.
 type Summary struct {
-	ClusterID   string     `json:"cluster_id"`
-	KeyPatterns []string   `json:"key_patterns,omitempty"`
-	FileCount   int        `json:"file_count"`
-	Size        int64      `json:"size_bytes"`
-	Intervals   []Interval `json:"restorable"`
+	ClusterID   string   `json:"cluster_id"`
+	KeyPatterns []string `json:"key_patterns,omitempty"`
+	changestream.Coverage
+	FileCount int        `json:"file_count"`
+	Size      int64      `json:"size_bytes"`
+	Intervals []Interval `json:"restorable"`
 }
 
 func (s Summary) String() string {
-	return fmt.Sprintf("backup of %s of cluster %s: %d files, %.1f MB\nrestorable times:%s",
-		describeKeys(s.KeyPatterns), s.ClusterID, s.FileCount, float64(s.Size)/1e6, formatIntervals(s.Intervals))
+	keys, omission := describeKeys(s.KeyPatterns), ""
+	if len(s.Omitted) > 0 {
+		keys, omission = keys+" of keyspace "+s.GetName(), "it "+s.Describe()+"\n"
+	}
+	return fmt.Sprintf("backup of %s of cluster %s: %d files, %.1f MB\n%srestorable times:%s",
+		keys, s.ClusterID, s.FileCount, float64(s.Size)/1e6, omission, formatIntervals(s.Intervals))
 }
 
 func describeKeys(patterns []string) string {
@@ -31,7 +37,7 @@ func describeKeys(patterns []string) string {
 }
 
 func (c *catalog) buildSummary() Summary {
-	summary := Summary{ClusterID: topology.FormatID(c.ClusterID), KeyPatterns: c.KeyPatterns, Intervals: c.listIntervals()}
+	summary := Summary{ClusterID: topology.FormatID(c.ClusterID), KeyPatterns: c.KeyPatterns, Coverage: c.Coverage, Intervals: c.listIntervals()}
 	for _, reference := range c.listReferences() {
 		summary.FileCount++
 		summary.Size += reference.Size

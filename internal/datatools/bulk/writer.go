@@ -72,6 +72,8 @@ type Writer struct {
 	stopped  chan struct{}
 	identity routing.Identity
 	router   *routing.Router
+	// keyspace, unless it is empty, names the only keyspace that the Writer accepts.
+	keyspace string
 	sender   *routing.Writer
 	limiter  *rate.Limiter
 
@@ -113,7 +115,7 @@ func connectWriter(ctx context.Context, options changestream.Options, maxRate ui
 		return rate.NewLimiter(cmp.Or(rate.Limit(maxRate), rate.Inf), int(1+maxRate/burstsPerSecond))
 	}
 	w := &Writer{
-		stopped: make(chan struct{}), identity: identity, router: router, limiter: newLimiter(100), lastWrites: make(map[uint64]*pendingWrite),
+		stopped: make(chan struct{}), identity: identity, router: router, keyspace: options.Keyspace, limiter: newLimiter(100), lastWrites: make(map[uint64]*pendingWrite),
 		// Attempts accumulate during an outage, so they need a limiter of their own.
 		sender: routing.NewWriter(router, routing.WriterOptions{AttemptLifetime: attemptLifetime, UsesAllSites: options.Site == "", AttemptLimiter: newLimiter(20)}),
 	}
@@ -133,7 +135,7 @@ func (w *Writer) Submit(record changestream.Record, operation Operation) error {
 	if err := w.limiter.Wait(w.ctx); err != nil {
 		return cmp.Or(context.Cause(w.ctx), err)
 	}
-	slot, err := w.router.LocateKey(record.Key)
+	slot, err := w.locateKey(record.Key)
 	if err != nil {
 		w.cancel(err)
 		return err
@@ -145,6 +147,17 @@ func (w *Writer) Submit(record changestream.Record, operation Operation) error {
 		w.sender.StartWrite(&write.Write)
 	}
 	return err
+}
+
+func (w *Writer) locateKey(key []byte) (routing.Slot, error) {
+	slot, err := w.router.LocateKey(key)
+	if err != nil || w.keyspace == "" {
+		return slot, err
+	}
+	if name := w.router.NewLocator().Cluster.GetKeyspace(slot.GetKeyspace()).GetName(); name != w.keyspace {
+		return 0, fmt.Errorf("a key is in keyspace %s, but keyspace %s is selected", name, w.keyspace)
+	}
+	return slot, nil
 }
 
 func (w *Writer) admitWrite(write *pendingWrite) (isFirstOfKey bool, _ error) {
