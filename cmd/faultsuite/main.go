@@ -12,6 +12,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/dev/devcluster"
 	"github.com/leasekv/leasekv/internal/testing/faultsuite"
 )
@@ -20,6 +21,7 @@ type commandLine struct {
 	Topology       string        `default:"world8" help:"world8, world40 or a topology file."`
 	NodesPerSite   int           `default:"1" help:"Nodes at each site."`
 	Ranges         int           `default:"4096" help:"Number of ranges."`
+	Keyspaces      []string      `name:"keyspace" sep:"none" placeholder:"NAME=PREFIX@SITE,..." help:"Also check the histories of a regional keyspace. Repeatable."`
 	Scale          float64       `default:"0.25" help:"Multiplier of the stripe rates, 120,000 reads and 2,400 writes a second."`
 	Keys           int           `default:"30000" help:"Number of keys."`
 	Seed           uint64        `default:"1" help:"Seed of the load, of the faulted sites and of the random faults."`
@@ -46,10 +48,18 @@ func main() {
 }
 
 func (c *commandLine) runSuite(ctx context.Context) error {
+	var keyspaces []config.KeyspaceEntry
+	for _, text := range c.Keyspaces {
+		keyspace, err := config.ParseKeyspace(text)
+		if err != nil {
+			return err
+		}
+		keyspaces = append(keyspaces, keyspace)
+	}
 	report, err := faultsuite.Run(ctx, faultsuite.Options{
 		Cluster: devcluster.Options{
 			Executable: c.Executable, Topology: c.Topology, NodesPerSite: c.NodesPerSite, RangeCount: c.Ranges,
-			Settings: c.Set, UsesTLS: c.UsesTLS, NonVoterDirectory: c.NonVoterDir,
+			Settings: c.Set, UsesTLS: c.UsesTLS, NonVoterDirectory: c.NonVoterDir, Keyspaces: keyspaces,
 		},
 		Scale: c.Scale, KeyCount: c.Keys, Seed: c.Seed, Scenarios: c.Scenarios, RandomDuration: c.Random,
 		FaultDuration: c.FaultDuration, OutputDirectory: c.OutputDir, Progress: os.Stderr,

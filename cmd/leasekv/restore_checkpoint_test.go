@@ -51,7 +51,7 @@ func TestPendingStartIsFoundByRecordedTimeAndWithoutOtherCheckpoint(t *testing.T
 }
 
 func startRestoreAt(t *testing.T, restoredTime time.Time, now changestream.Time) *restoreCheckpoint {
-	checkpoint, err := (&restoreCommand{Match: "*", Time: restoredTime}).openCheckpoint(1)
+	checkpoint, err := (&restoreCommand{Match: "*", Time: restoredTime}).openCheckpoint(1, "")
 	require.NoError(t, err)
 	require.NoError(t, checkpoint.recordStart(&changestream.Cursor{Ranges: []changestream.RangeCursor{{Index: 1}}}, now))
 	return checkpoint
@@ -63,6 +63,6 @@ func TestRestoreWithTimeDoesNotContinueOneThatRecordedNoTime(t *testing.T) {
 	first := startRestoreAt(t, time.Time{}, 100)
 	require.EqualValues(t, 200, startRestoreAt(t, time.UnixMilli(150), 200).BeganAt)
 	require.EqualValues(t, 100, startRestoreAt(t, time.Time{}, 300).BeganAt)
-	_, err := (&restoreCommand{Match: "*", Time: time.UnixMilli(150), CheckpointPath: first.path}).openCheckpoint(1)
+	_, err := (&restoreCommand{Match: "*", Time: time.UnixMilli(150), CheckpointPath: first.path}).openCheckpoint(1, "")
 	require.ErrorContains(t, err, "the unfinished restore has no --time")
 }

@@ -45,7 +45,7 @@ func (s *server) buildStatus(getProtocol func(*replica.Engine) status.Protocol) 
 	}
 	result.Settings, result.AdminCounts = s.settings.describeSettings(), s.auditor.GetCounts()
 	// These calls follow notifyShards, so every engine uses the configuration and the settings that result reports.
-	result.Protocol, result.Keyspaces = s.describeEngines(cluster, getProtocol)
+	s.addEnginesToStatus(&result, cluster, getProtocol)
 	result.Standbys = s.describeStandbys(cluster)
 	s.addHealthToStatus(&result)
 	// The client server counts every read that this site answered.

@@ -9,15 +9,14 @@ import (
 	"github.com/leasekv/leasekv/internal/engine/settingssync"
 )
 
-// describeEngines returns the merged result of getProtocol, and status.Node.Keyspaces. Of a keyspace that this site does
+// addEnginesToStatus merges the results of getProtocol, and describes each keyspace. Of a keyspace that this site does
 // not hold, only the forwarded commands count: its state says nothing of this node's health.
-func (s *server) describeEngines(cluster *topology.Cluster, getProtocol func(*replica.Engine) status.Protocol) (status.Protocol, []status.Keyspace) {
+func (s *server) addEnginesToStatus(result *status.Node, cluster *topology.Cluster, getProtocol func(*replica.Engine) status.Protocol) {
 	shardsByKeyspace := map[topology.KeyspaceID][]status.Protocol{}
 	s.callShards(func(engine *replica.Engine) {
 		shardsByKeyspace[engine.GetKeyspace()] = append(shardsByKeyspace[engine.GetKeyspace()], getProtocol(engine))
 	})
 	var states []status.Protocol
-	var keyspaces []status.Keyspace
 	for id := range cluster.CountKeyspaces() {
 		state, keyspace := status.MergeShards(shardsByKeyspace[id]), cluster.GetKeyspace(id)
 		if !keyspace.HasSite(s.self.Site) {
@@ -29,10 +28,14 @@ func (s *server) describeEngines(cluster *topology.Cluster, getProtocol func(*re
 			for rangeID, end := cluster.GetKeyspaceRanges(id); rangeID < end; rangeID++ {
 				described.StoredKeyCount += s.store.CountKeys(rangeID)
 			}
-			keyspaces = append(keyspaces, described)
+			result.Keyspaces = append(result.Keyspaces, described)
 		}
 	}
-	return status.MergeShards(states), keyspaces
+	if len(states) > 1 { // MergeShards modifies the lists of its first element.
+		result.GlobalProtocol = new(states[0])
+		states[0].Peers, states[0].Blockages = slices.Clone(states[0].Peers), slices.Clone(states[0].Blockages)
+	}
+	result.Protocol = status.MergeShards(states)
 }
 
 // servesAnyKeyspace reports whether a node that refuses some commands still serves a whole keyspace. Its health checks then

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -49,6 +50,9 @@ func FindKeyspace(keyspaces []Keyspace, name string) *Keyspace {
 	}
 	return nil
 }
+
+// GetGlobalProtocol returns the state of the global keyspace alone.
+func (n *Node) GetGlobalProtocol() *Protocol { return cmp.Or(n.GlobalProtocol, &n.Protocol) }
 
 // CheckKeyspaceReady is CheckReady for the clients of one keyspace.
 func (n *Node) CheckKeyspaceReady(name string) error {

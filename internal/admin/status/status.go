@@ -43,6 +43,8 @@ type Node struct {
 	ConnectionProblems []Problem `json:"connection_problems,omitempty"`
 	// Keyspaces is empty without regional keyspaces. Otherwise it has the global one too.
 	Keyspaces []Keyspace `json:"keyspaces,omitempty"`
+	// GlobalProtocol is Protocol without the regional keyspaces, or nil if there are none.
+	GlobalProtocol *Protocol `json:"global_protocol,omitempty"`
 	Protocol
 	Resources
 	Storage

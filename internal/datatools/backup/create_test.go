@@ -173,7 +173,7 @@ func TestLaterFormatVersionIsRefused(t *testing.T) {
 	content, err := (&manifest{FormatVersion: keyspaceFormatVersion + 1}).encodeContent()
 	require.NoError(t, err)
 	_, err = decodeManifest(content)
-	require.ErrorContains(t, err, "format version 3")
+	require.ErrorContains(t, err, "format version 4")
 }
 
 func FuzzDecodeRecords(f *testing.F) {

@@ -31,7 +31,7 @@ func (s Slot) GetHashSlot() topology.Slot { return topology.Slot(s) }
 // keyspaceTable is immutable.
 type keyspaceTable struct {
 	// cluster has only Keyspaces, as of the configuration with rank. Later ones keep each ID and prefix.
-	cluster *topology.Cluster
+	cluster topology.Cluster
 	rank    uint64
 	// sites has the sites in use, in their order, for each keyspace ID. scanSites has those for scannedKeyspaces.
 	sites     [][]*site
@@ -41,7 +41,7 @@ type keyspaceTable struct {
 // adoptKeyspaces requires the mutex. rankSites must follow.
 func (r *Router) adoptKeyspaces(keyspaces []topology.Keyspace, rank uint64) {
 	if known := len(r.nextKeyspaces.cluster.Keyspaces); len(keyspaces) > known || len(keyspaces) == known && rank >= r.nextKeyspaces.rank {
-		r.nextKeyspaces = keyspaceTable{cluster: &topology.Cluster{Keyspaces: keyspaces}, rank: rank}
+		r.nextKeyspaces = keyspaceTable{cluster: topology.Cluster{Keyspaces: keyspaces}, rank: rank}
 	}
 }
 
@@ -54,10 +54,10 @@ func listKeyspaces(routes slotmap.Routes) (keyspaces []topology.Keyspace) {
 
 // rankKeyspaceSites publishes nextKeyspaces. candidates are the sites that may replace home, in their order. It requires the mutex.
 func (r *Router) rankKeyspaceSites(home *site, candidates []*site) {
-	table := r.nextKeyspaces
-	if len(table.cluster.Keyspaces) == 0 {
+	if len(r.nextKeyspaces.cluster.Keyspaces) == 0 {
 		return
 	}
+	table := r.nextKeyspaces
 	selectSites := func(usesHome bool, isSelected func(*site) bool) []*site {
 		selected := slices.DeleteFunc(slices.Clone(candidates), func(s *site) bool { return s == home || !isSelected(s) })
 		if usesHome || len(selected) == 0 {
@@ -71,9 +71,9 @@ func (r *Router) rankKeyspaceSites(home *site, candidates []*site) {
 		isReachable := isHomeServing || r.options.ReachesAllKeyspaces
 		table.sites = append(table.sites, selectSites(isHomeServing, func(s *site) bool { return isReachable && keyspace.HasSite(s.name) }))
 	}
-	scanned := residency.ListScannedKeyspaces(table.cluster, home.name, nil)
+	scanned := residency.ListScannedKeyspaces(&table.cluster, home.name, nil)
 	table.scanSites = selectSites(true, func(s *site) bool {
-		return slices.Equal(scanned, residency.ListScannedKeyspaces(table.cluster, s.name, nil))
+		return slices.Equal(scanned, residency.ListScannedKeyspaces(&table.cluster, s.name, nil))
 	})
 	r.keyspaces.Store(&table)
 }
@@ -101,7 +101,7 @@ func (r *Router) listSitesInUse() []*site {
 // NewLocator returns a Locator for CheckKeyspace. Its Cluster is nil without regional keyspaces, and it then needs no keys.
 func (r *Router) NewLocator() residency.Locator {
 	if table := r.keyspaces.Load(); table != nil {
-		return residency.Locator{Cluster: table.cluster}
+		return residency.Locator{Cluster: &table.cluster}
 	}
 	return residency.Locator{}
 }

@@ -86,7 +86,7 @@ func newRouter(options Options, usesUnmeasuredSites bool) (*Router, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	r := &Router{options: options, usesUnmeasuredSites: usesUnmeasuredSites, hasRoutes: make(chan struct{}), hasSurvey: make(chan struct{}), sitesByName: make(map[string]*site)}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
-	if r.nextKeyspaces.cluster = new(topology.Cluster); options.Cluster != nil {
+	if options.Cluster != nil {
 		r.adoptKeyspaces(options.Cluster.Keyspaces, 0)
 		r.addSites(options.Cluster)
 	}

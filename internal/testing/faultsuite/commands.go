@@ -44,7 +44,7 @@ func (w *worker) readIdleKeys(ctx context.Context) {
 	const keyCount = 4
 	command := "MGET"
 	for range keyCount {
-		command += fmt.Sprintf(" idle:%d", w.random.Uint32())
+		command += fmt.Sprintf(" %sidle:%d", w.getKeyPrefix(), w.random.Uint32())
 	}
 	values, _ := w.parseIntegers(command, w.runCommands(ctx, idleKeySample, command)[0], keyCount)
 	if slices.Max(values) != 0 {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/retry"
+	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/dev/history"
 	"github.com/leasekv/leasekv/internal/dev/workload"
 )
@@ -46,9 +47,11 @@ type keyHistory struct {
 
 // consistencyClients checks the guarantees that the purchase workload does not exercise.
 type consistencyClients struct {
-	load      workload.Options
-	samples   *sampleLog
-	seed      uint64
+	load    workload.Options
+	samples *sampleLog
+	seed    uint64
+	// keyspace is nil for the global one. Otherwise load has only its sites.
+	keyspace  *config.KeyspaceEntry
 	lastValue atomic.Int64
 
 	mutex      sync.Mutex // Also guards the histories.
@@ -99,7 +102,7 @@ func (p *consistencyClients) startWorkers(ctx context.Context) (stopWorkers func
 	}
 	for siteIndex, site := range p.load.Sites {
 		startWorker(siteIndex, idleReadInterval, (*worker).readIdleKeys)
-		if site.Nodes[0].IsVoter || siteIndex%stride == stride-1 {
+		if site.Nodes[0].IsVoter || p.keyspace != nil || siteIndex%stride == stride-1 {
 			startWorker(siteIndex, commandInterval, (*worker).usePair)
 			startWorker(siteIndex, commandInterval, (*worker).useHash)
 			startWorker(siteIndex, commandInterval, (*worker).useLimit)
@@ -130,7 +133,7 @@ func (p *consistencyClients) selectHistory(kind string) (_ *keyHistory, isNew bo
 	defer p.mutex.Unlock()
 	h := p.current[kind]
 	if h == nil || kind == pipelineKeys || h.answeredCount >= maxHistoryLength || h.indeterminateCount >= maxIndeterminateCount {
-		h, isNew = &keyHistory{kind: kind, key: fmt.Sprintf("{%s:%d}", kind, len(p.histories))}, true
+		h, isNew = &keyHistory{kind: kind, key: fmt.Sprintf("%s{%s:%d}", p.getKeyPrefix(), kind, len(p.histories))}, true
 		p.current[kind], p.histories = h, append(p.histories, h)
 	}
 	return h, isNew

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasekv/leasekv/internal/base/retry"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/dev/devcluster"
 	"github.com/leasekv/leasekv/internal/dev/history"
 	"github.com/leasekv/leasekv/internal/dev/wan"
@@ -79,7 +80,7 @@ func newRunner(cluster *devcluster.Manifest, options Options, scratchDirectory s
 }
 
 func (r *runner) runLoad(ctx context.Context, episodes iter.Seq[episode]) (*Report, error) {
-	clients := newConsistencyClients(r.load, r.samples, r.options.Seed)
+	allClients := r.newAllConsistencyClients()
 	r.load.Observe = func(observation workload.Observation) {
 		kind := purchaseReadSample
 		if observation.IsWrite {
@@ -89,7 +90,9 @@ func (r *runner) runLoad(ctx context.Context, episodes iter.Seq[episode]) (*Repo
 		r.samples.addSample(observation.NodeAddress, kind, observation.ScheduledTime, observation.Latency, isFailure)
 	}
 	r.load.During = func(ctx context.Context) error {
-		defer clients.startWorkers(ctx)()
+		for _, clients := range allClients {
+			defer clients.startWorkers(ctx)()
+		}
 		for next := range episodes {
 			if err := r.runEpisode(ctx, next); err != nil {
 				r.addProblem("%s: %v", next.name, err) // The histories so far are still checked.
@@ -104,9 +107,11 @@ func (r *runner) runLoad(ctx context.Context, episodes iter.Seq[episode]) (*Repo
 	}
 	report := &Report{
 		Rows: measureWindows(r.samples, r.windows), Violations: load.Violations, Problems: slices.Concat(r.problems, load.Problems),
-		CheckCount: load.Total.Checks.Count, WriteCount: load.Total.Writes.Count, ReadBackCount: load.ReadBackCount,
+		CheckCount: load.Total.Checks.Count, WriteCount: load.Total.Writes.Count, ReadBackCount: load.ReadBackCount, ConsistencyCounts: map[string]int{},
 	}
-	clients.verifyHistories(ctx, report, r.options.OutputDirectory)
+	for _, clients := range allClients {
+		clients.verifyHistories(ctx, report, r.options.OutputDirectory)
+	}
 	return report, r.writeOutput(report)
 }
 
@@ -217,6 +222,9 @@ func (r *runner) waitUntilBalanced(ctx context.Context) error {
 				document, err := r.load.GetStatus(ctx, node)
 				if err != nil {
 					return err
+				}
+				if len(document.Keyspaces) > 0 {
+					document.LeaderRangeCount = document.Keyspaces[topology.GlobalKeyspace].LeaderRangeCount
 				}
 				leaderCount += document.LeaderRangeCount
 			}

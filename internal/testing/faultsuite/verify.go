@@ -22,12 +22,11 @@ const (
 
 // verifyHistories reads every key back, checks its history, and adds the findings to report.
 func (p *consistencyClients) verifyHistories(ctx context.Context, report *Report, outputDirectory string) {
-	report.ConsistencyCounts = map[string]int{}
 	for _, h := range p.histories {
-		report.ConsistencyCounts[h.kind] += h.answeredCount
+		report.ConsistencyCounts[p.getKeyPrefix()+h.kind] += h.answeredCount
 	}
 	for _, kind := range []string{pairKeys, hashKeys, limitKeys, onceKeys, expiryKeys, sealedKeys, pipelineKeys} {
-		if report.ConsistencyCounts[kind] == 0 {
+		if kind = p.getKeyPrefix() + kind; report.ConsistencyCounts[kind] == 0 {
 			report.Problems = append(report.Problems, fmt.Sprintf("no command on %s keys succeeded", kind))
 		}
 	}

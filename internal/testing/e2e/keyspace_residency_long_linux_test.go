@@ -1,0 +1,264 @@
+//go:build long
+
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasekv/leasekv/internal/base/retry"
+	"github.com/leasekv/leasekv/internal/dev/devcluster"
+)
+
+// residencyMarker is in each key and value of the keyspace. Compression leaves its first occurrence in a block unchanged.
+const residencyMarker = "Zq7xK2vR9mW4"
+
+const ownNetworkVariable = "LEASEKV_TEST_HAS_OWN_NETWORK"
+
+// runInOwnNetwork repeats the test in a new network namespace, and reports whether this process is that repetition.
+func runInOwnNetwork(t *testing.T) (isInside bool) {
+	if os.Getenv(ownNetworkVariable) != "" {
+		control, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+		require.NoError(t, err)
+		loopback, err := unix.NewIfreq("lo")
+		require.NoError(t, err)
+		loopback.SetUint16(unix.IFF_UP | unix.IFF_LOOPBACK)
+		require.NoError(t, errors.Join(unix.IoctlIfreq(control, unix.SIOCSIFFLAGS, loopback), unix.Close(control)))
+		return true
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	child.Env, child.SysProcAttr = append(os.Environ(), ownNetworkVariable+"=1"), &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
+	child.Stdout, child.Stderr = t.Output(), t.Output()
+	err := child.Run()
+	if errors.Is(err, syscall.EPERM) {
+		t.Skipf("the test needs a network namespace: %v", err)
+	}
+	require.NoError(t, err)
+	return false
+}
+
+// packetEndpoint is a TCP or UDP port of the loopback interface.
+type packetEndpoint struct {
+	protocol byte
+	port     uint16
+}
+
+// markerCapture counts the packets with residencyMarker that each site's process sends or receives.
+type markerCapture struct {
+	cluster *devcluster.Cluster
+	// sitesByEndpoint has "" for a socket of a client.
+	sitesByEndpoint    map[packetEndpoint]string
+	packetCountsBySite map[string]int
+}
+
+// startCapture returns a function that ends the capture and returns the counts.
+func startCapture(t *testing.T, cluster *devcluster.Cluster) func() map[string]int {
+	descriptor, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, int(binary.NativeEndian.Uint16([]byte{unix.ETH_P_IP >> 8, 0})))
+	require.NoError(t, err)
+	require.NoError(t, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 256<<20))
+	socket, capture := os.NewFile(uintptr(descriptor), "capture"), &markerCapture{cluster, map[packetEndpoint]string{}, map[string]int{}}
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		buffer := make([]byte, 1<<17)
+		for size, err := socket.Read(buffer); err == nil; size, err = socket.Read(buffer) {
+			capture.inspectPacket(buffer[:size])
+		}
+	})
+	return func() map[string]int {
+		statistics, err := unix.GetsockoptTpacketStats(descriptor, unix.SOL_PACKET, unix.PACKET_STATISTICS)
+		require.NoError(t, errors.Join(err, socket.Close()))
+		reader.Wait()
+		require.Zero(t, statistics.Drops, "the capture has lost packets")
+		t.Logf("of %d packets, these have the keyspace's data, by site: %v", statistics.Packets, capture.packetCountsBySite)
+		return capture.packetCountsBySite
+	}
+}
+
+func (c *markerCapture) inspectPacket(packet []byte) {
+	const protocolOffset, tcpFlagsOffset, synFlag = 9, 13, 2
+	protocol, segment := packet[protocolOffset], packet[packet[0]&0xf*4:]
+	source, destination := packetEndpoint{protocol, binary.BigEndian.Uint16(segment)}, packetEndpoint{protocol, binary.BigEndian.Uint16(segment[2:])}
+	if protocol == unix.IPPROTO_TCP && segment[tcpFlagsOffset] == synFlag { // Another process may have had the port.
+		delete(c.sitesByEndpoint, source)
+	}
+	if !bytes.Contains(segment, []byte(residencyMarker)) {
+		return
+	}
+	for _, endpoint := range []packetEndpoint{source, destination} {
+		if _, isKnown := c.sitesByEndpoint[endpoint]; !isKnown {
+			c.sitesByEndpoint[endpoint] = ""
+			c.findSocketOwners()
+		}
+		c.packetCountsBySite[c.sitesByEndpoint[endpoint]]++
+	}
+}
+
+// findSocketOwners skips a process that has just ended.
+func (c *markerCapture) findSocketOwners() {
+	system, _ := procfs.NewDefaultFS()
+	manifest, err := devcluster.LoadManifest(c.cluster.Directory)
+	if err != nil {
+		return
+	}
+	sitesByTarget := map[string]string{}
+	for _, node := range manifest.Nodes {
+		if process, err := system.Proc(node.PID); err == nil {
+			targets, _ := process.FileDescriptorTargets()
+			for _, target := range targets {
+				sitesByTarget[target] = node.Site
+			}
+		}
+	}
+	addSocket := func(protocol byte, port, inode uint64) {
+		if site, isFound := sitesByTarget[fmt.Sprintf("socket:[%d]", inode)]; isFound {
+			c.sitesByEndpoint[packetEndpoint{protocol, uint16(port)}] = site
+		}
+	}
+	streams, _ := system.NetTCP() //nolint:staticcheck // Its replacement needs another module.
+	for _, socket := range streams {
+		addSocket(unix.IPPROTO_TCP, socket.LocalPort, socket.Inode)
+	}
+	datagrams, _ := system.NetUDP()
+	for _, socket := range datagrams {
+		addSocket(unix.IPPROTO_UDP, socket.LocalPort, socket.Inode)
+	}
+}
+
+func listFilesWithMarker(t *testing.T, node devcluster.Node) (paths []string) {
+	for _, root := range []string{node.DataDirectory, node.RuntimeDirectory, node.LogPath} {
+		require.NoError(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || !entry.Type().IsRegular() {
+				return err
+			}
+			content, err := os.ReadFile(path)
+			if bytes.Contains(content, []byte(residencyMarker)) {
+				paths = append(paths, path)
+			}
+			return err
+		}))
+	}
+	return paths
+}
+
+func TestKeyspaceDataReachesNoOtherSiteUnderFaults(t *testing.T) {
+	if t.Parallel(); !runInOwnNetwork(t) {
+		return
+	}
+	cluster := startRegions(t, devcluster.Options{})
+	finishCapture, stopLoad := startCapture(t, cluster), startResidencyLoad(t, cluster)
+	injectResidencyFaults(t, cluster)
+	require.Positive(t, stopLoad(), "no write has succeeded")
+	runDataCommand(t, cluster, "backup", "create", "--keyspace=india", "--to", t.TempDir())
+	require.NotContains(t, runDataCommand(t, cluster, "export"), residencyMarker)
+	require.NotContains(t, runDataCommand(t, cluster, "status", "--json"), residencyMarker)
+	packetCounts := finishCapture()
+	for _, node := range cluster.Nodes {
+		require.NoError(t, cluster.KillNode(t.Context(), node.Name))
+		// That the members have the marker shows that the search would find a leak.
+		paths, isMember := listFilesWithMarker(t, node), slices.Contains(indiaSites, node.Site)
+		assert.Equal(t, isMember, len(paths) > 0, "files of %s with the marker: %q", node.Name, paths)
+		assert.Equal(t, isMember, packetCounts[node.Site] > 0, "packets of %s with the marker: %d", node.Site, packetCounts[node.Site])
+	}
+}
+
+// startResidencyLoad runs clients in India, and scans at the other sites. stopLoad returns the number of successful writes.
+func startResidencyLoad(t *testing.T, cluster *devcluster.Cluster) (stopLoad func() int64) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var workers sync.WaitGroup
+	var writeCount atomic.Int64
+	startWorker := func(runStep func(ctx context.Context, key string) error) {
+		workers.Go(func() {
+			for index := 0; retry.Sleep(ctx, 20*time.Millisecond) == nil; index++ {
+				stepContext, cancel := context.WithTimeout(ctx, time.Second)
+				if runStep(stepContext, fmt.Sprintf("in:{%d}%s", index%50, residencyMarker)) == nil {
+					writeCount.Add(1)
+				}
+				cancel()
+			}
+		})
+	}
+	for _, connection := range []*redis.Client{connectToNode(t, cluster, "chennai-0"), connectToProxy(t, cluster, "mumbai"), connectToProxy(t, cluster, "delhi")} {
+		startWorker(func(ctx context.Context, key string) error {
+			connection.Get(ctx, key)
+			connection.Scan(ctx, 0, "", 100)
+			_, _ = connection.TxPipelined(ctx, func(p redis.Pipeliner) error { p.Get(ctx, "{0}"); p.Del(ctx, key); return nil }) // It is refused.
+			return connection.Set(ctx, key, residencyMarker, 0).Err()
+		})
+	}
+	for _, site := range indiaSites {
+		connected := connectGoClient(t, cluster, site)
+		startWorker(func(ctx context.Context, key string) error {
+			_, _ = connected.GetMany(ctx, key) // Faults make it fail.
+			return connected.Set(ctx, key, []byte(residencyMarker), time.Minute)
+		})
+	}
+	for _, connection := range []*redis.Client{connectToNode(t, cluster, "paris-0"), connectToProxy(t, cluster, "london")} {
+		startWorker(func(ctx context.Context, key string) error {
+			connection.Set(ctx, strings.TrimSuffix(strings.TrimPrefix(key, "in:"), residencyMarker), "global", 0)
+			assert.NotContains(t, connection.Scan(ctx, 0, "", 1000).String(), residencyMarker)
+			return errors.New("not a regional write")
+		})
+	}
+	return func() int64 { cancel(); workers.Wait(); return writeCount.Load() }
+}
+
+// injectResidencyFaults runs each fault once, in a seeded order. All outlast a lease, so clients and nodes seek other sources.
+func injectResidencyFaults(t *testing.T, cluster *devcluster.Cluster) {
+	ctx := t.Context()
+	awaitReaction := func() { time.Sleep(2500 * time.Millisecond) }
+	restartNodes := func(isDiskLost bool, names ...string) {
+		for _, name := range names {
+			node, err := cluster.FindNode(name)
+			require.NoError(t, errors.Join(err, cluster.KillNode(ctx, name)))
+			if isDiskLost {
+				require.NoError(t, os.RemoveAll(node.DataDirectory))
+			}
+		}
+		awaitReaction()
+		for _, name := range names {
+			require.NoError(t, cluster.StartNode(ctx, name))
+		}
+	}
+	partitionSites := func(sites ...string) {
+		require.NoError(t, cluster.PartitionSites(ctx, sites...))
+		awaitReaction()
+		require.NoError(t, cluster.HealNetwork(ctx))
+	}
+	faults := []func(){
+		func() { restartNodes(true, "mumbai-0") },
+		func() { restartNodes(false, "mumbai-0", "chennai-0", "delhi-0") },
+		func() { restartNodes(false, "london-0") },
+		func() { partitionSites("delhi", "london", "paris") },
+		func() { partitionSites(indiaSites...) },
+		func() {
+			require.NoError(t, cluster.PauseNode(ctx, "mumbai-0"))
+			awaitReaction()
+			require.NoError(t, cluster.ResumeNode(ctx, "mumbai-0"))
+		},
+	}
+	for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(len(faults)) {
+		faults[index]()
+		require.NoError(t, cluster.WaitUntilReady(ctx))
+	}
+}
