@@ -82,6 +82,8 @@ type VoterReport struct {
 	Clock clock.Exchange
 	// BulkRate is as in policy.OriginLimits. Release b1d367f omits it.
 	BulkRate uint64
+	// StarvedQueueDelay is how long calls wait for the voter's engine while its machine starves it. Release b1d367f omits it.
+	StarvedQueueDelay time.Duration
 }
 
 // AppendTo appends the record.
@@ -90,13 +92,16 @@ func (m VoterReport) AppendTo(buffer []byte) []byte {
 		m.FollowerCount, m.Window, m.UtilizationPercent,
 		wire.EncodeBool(m.IsCongested), wire.EncodeBool(m.IsCatchingUp), wire.EncodeBool(m.HasQueuedWrites), field.EncodeDuration(m.MaxHolderRoundTrip),
 		uint64(m.Clock.SentAt), uint64(m.Clock.HoldTime), uint64(m.Clock.LatestAtRequest), uint64(m.Clock.EarliestAtReply), wire.EncodeBool(m.Clock.HasSource))
+	if delay := field.EncodeDuration(m.StarvedQueueDelay); delay != 0 {
+		return finishRecord(wire.AppendUvarints(buffer, m.BulkRate, delay), offset, 0)
+	}
 	return finishWithOptionalNumber(buffer, offset, m.BulkRate)
 }
 
 // ReadVoterReport decodes the current record.
 func (d *Decoder) ReadVoterReport() VoterReport {
 	r := &d.body
-	return VoterReport{
+	m := VoterReport{
 		RankIncrease: r.ReadUvarint(), Health: uint8(r.ReadUvarint()), BatchingLevel: uint8(r.ReadUvarint()),
 		FollowerCount: r.ReadUvarint(), Window: r.ReadUvarint(), UtilizationPercent: r.ReadUvarint(),
 		IsCongested: r.ReadBool(), IsCatchingUp: r.ReadBool(), HasQueuedWrites: r.ReadBool(), MaxHolderRoundTrip: field.ReadDuration(r),
@@ -106,6 +111,10 @@ func (d *Decoder) ReadVoterReport() VoterReport {
 		},
 		BulkRate: d.readOptionalNumber(),
 	}
+	if r.HasMore() {
+		m.StarvedQueueDelay = field.ReadDuration(r)
+	}
+	return m
 }
 
 // Cover makes a voter's grants count for a range, once the holder's committed log has reached Base. The intents above Base follow it.

@@ -56,7 +56,7 @@ func listSamples() []sample {
 		newSample(LeaseReply{1, 2, 3 * millisecond, 9 * millisecond, 5 * millisecond, 1 << 50}, (*Decoder).ReadLeaseReply),
 		newSample(VoterReport{1, 2, 3, 4, 5, 6, true, false, true, time.Second, clock.Exchange{
 			SentAt: 7, HoldTime: 8, LatestAtRequest: 9, EarliestAtReply: -10, HasSource: true,
-		}, 500}, (*Decoder).ReadVoterReport),
+		}, 500, time.Second}, (*Decoder).ReadVoterReport),
 		newSample(Cover{2, 3, true, 1 << 50}, (*Decoder).ReadCover),
 		newSample(Epoch{2, lineage.Ancestry{1 << 50, 2 << 50}, 3 << 50}, (*Decoder).ReadEpochRecord),
 		newSample(Leader{1, 2}, (*Decoder).ReadLeader),

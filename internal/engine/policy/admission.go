@@ -135,3 +135,8 @@ func (a *Admission[Write]) UpdateRates(now clock.Instant, feedback Feedback) {
 
 // NeedsLeadMargin reports whether queues may form that the holders have not measured yet.
 func (a *Admission[Write]) NeedsLeadMargin(now clock.Instant) bool { return now < a.rates.marginEndsAt }
+
+// HasLoadConcentration reports whether a steep rise has given this leader most of the writes of all leaders.
+func (a *Admission[Write]) HasLoadConcentration(now clock.Instant) bool {
+	return a.NeedsLeadMargin(now) && a.rates.usage[OrdinaryClass].getPeak() > a.rates.clusterUsage.getPeak()/2
+}

@@ -17,7 +17,8 @@ const (
 type MessagePacer struct{ interval time.Duration }
 
 // AddSample is called at each tick. It takes and sorts the time for which the last lease request waited at each saturated voter.
-func (p *MessagePacer) AddSample(queueDelays []time.Duration, voterCount int, timing Timing) {
+// backlog is the longest wait of other calls at any starved voter. It raises the interval only as far as the leases have slack for it.
+func (p *MessagePacer) AddSample(queueDelays []time.Duration, backlog time.Duration, voterCount int, timing Timing) {
 	majority := voterCount/2 + 1
 	if len(queueDelays) < majority {
 		p.interval -= p.interval / pacingDecayDivisor
@@ -25,6 +26,7 @@ func (p *MessagePacer) AddSample(queueDelays []time.Duration, voterCount int, ti
 	}
 	slices.Sort(queueDelays)
 	delay := min(queueDelays[len(queueDelays)-majority], maxPacingIntervalCount*timing.GetRenewalInterval())
+	delay = max(delay, min(backlog, timing.GetRenewalInterval()*3/2))
 	p.interval = max(p.interval-p.interval/saturatedPacingDecayDivisor, (p.interval+delay)/2)
 }
 

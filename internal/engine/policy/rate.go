@@ -103,6 +103,8 @@ type rateController struct {
 	clusterUsage   usageMeter // Of all leaders.
 	// steadyUsage is the rate of ordinary writes that the nodes have carried without a queue.
 	steadyUsage float64
+	// steadyPeak is the highest clusterUsage of a recent round without congestion. It includes the variation of a constant load.
+	steadyPeak float64
 	// steadyLeaderCount is the number of leaders that shared the ranges when steadyUsage was measured.
 	steadyLeaderCount int
 	// rise runs out of credit when the usage rises faster than the holders can report its effect.
@@ -161,17 +163,27 @@ func (c *rateController) finishRound(duration time.Duration, feedback Feedback, 
 	if feedback.Congestion >= MildCongestion {
 		return
 	}
-	ordinary := &c.usage[OrdinaryClass]
-	if sustained := ordinary.getSustained(len(ordinary.rates)); !hasQueue && sustained > c.steadyUsage {
-		c.steadyUsage += (sustained - c.steadyUsage) / 2
-	} else if !hasQueue && !feedback.HasBulkBacklog {
-		c.steadyUsage += (min(ordinary.getLast(), steadyHeadroom*c.steadyUsage) - c.steadyUsage) * getDecayWeight(feedback)
-	}
+	oldest := c.clusterUsage.rates[transientRoundCount] // The congestion of a later round may not be reported yet.
+	c.steadyPeak = max(oldest, c.steadyPeak+(oldest-c.steadyPeak)*getDecayWeight(feedback))
 	if !hasQueue {
+		c.updateSteadyUsage(feedback)
 		c.steadyLeaderCount = feedback.LeaderCount
 	}
 	if c.limit != 0 {
 		c.increaseLimit(feedback.Utilization, hasQueue)
+	}
+}
+
+func (c *rateController) updateSteadyUsage(feedback Feedback) {
+	// The slowest of the links that were just congested fill first. A usage that they do not carry must not become the lowest limit.
+	if feedback.Congestion == MinorityCongestion && c.episode.hadTransitQueue && c.roundStartedAt.Sub(c.lastCongestedAt) < 2*steadyPeriod {
+		return
+	}
+	ordinary := &c.usage[OrdinaryClass]
+	if sustained := ordinary.getSustained(len(ordinary.rates)); sustained > c.steadyUsage {
+		c.steadyUsage += (sustained - c.steadyUsage) / 2
+	} else if !feedback.HasBulkBacklog {
+		c.steadyUsage += (min(ordinary.getLast(), steadyHeadroom*c.steadyUsage) - c.steadyUsage) * getDecayWeight(feedback)
 	}
 }
 
@@ -259,7 +271,9 @@ func (c *rateController) updateMargin(now clock.Instant, feedback Feedback) {
 	knownUsage := max(c.usage[OrdinaryClass].getSustained(roundCount), c.steadyUsage, c.limit, minRate) + bulkUsage
 	isCongested := feedback.Congestion >= MildCongestion
 	// A congestion at the usual load is a fault of the congested nodes, and no reason to delay the writes of all sites.
-	exceedsCapacity := isCongested && c.limit == 0 && !c.canBulkYield() && c.usage[OrdinaryClass].getPeak() > steadyHeadroom*c.steadyUsage
+	// The usage of all leaders varies less than that of one, whose own congested link can also hide a rise from it.
+	isFirstRound := c.limit == 0 || c.undo != nil && c.undo.limit == 0
+	exceedsCapacity := isCongested && isFirstRound && !c.canBulkYield() && c.clusterUsage.getPeak() > steadyHeadroom*c.steadyPeak
 	if c.rise.addCredit(now, maxRiseFactor*knownUsage, 2*burstDuration) < 0 || exceedsCapacity {
 		c.rise.credit, c.lastRiseAt, c.marginEndsAt = 0, now, now.Add(feedback.Delay)
 	} else if isCongested && now < c.marginEndsAt && now.Sub(c.lastRiseAt) < maxMarginExtension {

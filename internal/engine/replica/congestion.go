@@ -66,9 +66,10 @@ func (e *Engine) receiveLoadReport(s *voterStream, report message.LoadReport) {
 	}
 }
 
-// getOverloadLeadMargin returns the addition to the lead that hides from reads the queues that a steep rise of the load can cause.
+// getOverloadLeadMargin returns the addition to the lead that hides from reads the queues that a steep rise of the load can cause,
+// and the delay of paced messages.
 func (e *Engine) getOverloadLeadMargin() time.Duration {
-	if !e.leadership.admission.NeedsLeadMargin(e.clock.now) || e.isFailoverRecent() {
+	if !e.leadership.admission.NeedsLeadMargin(e.clock.now) && !e.isPaced() || e.isFailoverRecent() {
 		return 0
 	}
 	return e.grants.maxHolderRoundTrip
@@ -216,15 +217,17 @@ func (e *Engine) updateFlushInterval() {
 // updateMessagePacer counts the delays only of voters that are short of CPU. Fewer messages would shorten no other.
 func (e *Engine) updateMessagePacer() {
 	queueDelays, voterCount := make([]time.Duration, 0, 16), 0
+	backlog := e.getStarvedQueueDelay()
 	for _, p := range e.peerList {
 		if p == e.self || p.subscribedRangeCount == 0 || !e.isAnswering(p) {
 			continue
 		}
+		backlog = max(backlog, p.starvedQueueDelay)
 		if voterCount++; p.isCongested || p.feedPath.utilization > policy.SaturatedUtilization {
 			queueDelays = append(queueDelays, p.queueDelay-p.holdTime)
 		}
 	}
-	e.congestionMonitor.pacer.AddSample(queueDelays, voterCount, e.timing)
+	e.congestionMonitor.pacer.AddSample(queueDelays, backlog, voterCount, e.timing)
 }
 
 // getPacingInterval ignores the short delays of a write overload, which admission ends without slowing every write.
@@ -253,6 +256,14 @@ func (e *Engine) getStandingQueueDelay() time.Duration {
 	return e.congestionMonitor.load.Last.QueueDelay
 }
 
+// getStarvedQueueDelay returns the queue of a starved voter. Lease requests pass it, so their delay does not show it to the holders.
+func (e *Engine) getStarvedQueueDelay() time.Duration {
+	if !e.isStarved() || e.self.subscribedRangeCount == 0 {
+		return 0
+	}
+	return e.getStandingQueueDelay()
+}
+
 // isOnlySaturatedVoter reports whether proposals and acknowledgements wait here for longer than the silence timeout. No
 // other node detects that, because lease messages pass them.
 func (e *Engine) isOnlySaturatedVoter() bool {
@@ -261,7 +272,9 @@ func (e *Engine) isOnlySaturatedVoter() bool {
 	followsOverload := e.congestionMonitor.lastCongestedAt != 0 && e.clock.now.Sub(e.congestionMonitor.lastCongestedAt) < e.timing.Period
 	// A step in load saturates all voters at about the same time, but their utilization is reported before their congestion.
 	mayPrecedeReports := e.clock.now.Sub(e.congestionMonitor.lastUnqueuedAt) < e.timing.Period/2
-	return hasStandingQueue && e.self.subscribedRangeCount > 0 && e.leases.subscribedVoterCount > 1 && !followsOverload &&
+	// A hot range would saturate its next leader too, whose admission would have to find the rate again.
+	hasHotRange := e.leadership.admission.HasLoadConcentration(e.clock.now)
+	return hasStandingQueue && e.self.subscribedRangeCount > 0 && e.leases.subscribedVoterCount > 1 && !followsOverload && !hasHotRange &&
 		!slices.ContainsFunc(e.peerList, func(p *peer) bool {
 			return p != e.self && p.subscribedRangeCount > 0 && p.isLive && (p.isCongested || e.isDelayed(p) || mayPrecedeReports && p.feedPath.utilization > busyUtilization)
 		})

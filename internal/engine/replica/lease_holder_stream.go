@@ -178,7 +178,7 @@ func (e *Engine) receiveVoterReport(p *peer, report message.VoterReport) {
 	rank, reportedHealth := p.holderStream.ranks.decodeRank(report.RankIncrease), health(report.Health)
 	e.offerConfiguration(p, rank)
 	p.isCongested, p.feedPath.utilization = report.IsCongested, float64(report.UtilizationPercent)/100
-	p.holdTime = report.Clock.HoldTime
+	p.holdTime, p.starvedQueueDelay = report.Clock.HoldTime, report.StarvedQueueDelay
 	p.exclusionCause = policy.NotSlow // Unless an Exclusion follows.
 	p.maxHolderRoundTrip, p.hasQueuedWrites = report.MaxHolderRoundTrip, report.HasQueuedWrites
 	if p.followerCount != int(report.FollowerCount) {

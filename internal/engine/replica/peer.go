@@ -45,6 +45,7 @@ type peer struct {
 	wasLiveAtLastReply   bool
 	queueDelay           time.Duration // By how much its last reply exceeded the round trip estimate.
 	holdTime             time.Duration // The part of queueDelay for which the reply waited for the peer's flush.
+	starvedQueueDelay    time.Duration // As in message.VoterReport.
 	silence              silenceDetector
 	// releaseDelay is the time from the peer's proposals until this voter releases them.
 	releaseDelay              policy.Lead
