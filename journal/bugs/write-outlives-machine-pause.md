@@ -70,3 +70,7 @@ A sole voter that reaches no peer does not wait. It receives the same bytes at t
 **A fifth round** paused several nodes of a site together, as their host would. A leader then took its neighbor's stopped clock as proof, and reordered writes in 75 of 500 random runs. A forwarder did the same
 with its first sample of a holder (`paused-*-has-paused-neighbor*`). Both now count only the clocks of other sites, so the writes of the leader's own site wait a round trip to the nearest other site.
 The first attempts to reproduce the forwarder's case passed: they restarted the voters, and the comparison of wall clocks then revealed the pause.
+
+**A sixth round** let only one of two paused neighbors learn of the pause. That one rejects deadlines that refer to its earlier samples. But its elapsed clock does not jump, so the other saw nothing in the next sample,
+and resent a timed-out write with a valid deadline (`paused-origin-outlasts-paused-leader`). Lease replies within a site now carry the sender's last resume, and a write from before it waits for the echo of another site.
+Expiring all of the receiver's writes instead would have failed them whenever a neighbor alone is paused.

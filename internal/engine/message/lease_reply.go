@@ -22,16 +22,18 @@ type LeaseReply struct {
 	EchoAt, GrantAt clock.Instant
 	// Process is set in the first message of a stream, from wire version 8.
 	Process rangelog.ProcessID
+	// ResumedAt is the sender's last possible resume, if the receiver may share its host (rule R5). Release b1d367f omits it.
+	ResumedAt clock.Instant
 }
 
 // AppendTo appends the record.
 func (m LeaseReply) AppendTo(buffer []byte) []byte {
 	buffer, offset := beginRecord(buffer, LeaseReplyKind, 0, m.Sequence, field.EncodeInstant(m.SentAt), field.EncodeInstant(m.EchoAt),
 		field.EncodeDuration(m.EchoAt.Sub(m.GrantAt)))
-	if m.Process == 0 {
+	if m.Process == 0 && m.ResumedAt == 0 {
 		return finishWithID(buffer, offset, m.Token)
 	}
-	return finishRecord(binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, m.Token), uint64(m.Process)), offset, 0)
+	return finishWithOptionalNumber(binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, m.Token), uint64(m.Process)), offset, uint64(m.ResumedAt))
 }
 
 // ReadLeaseReply decodes the current record.
@@ -39,9 +41,7 @@ func (d *Decoder) ReadLeaseReply() LeaseReply {
 	r := &d.body
 	m := LeaseReply{Sequence: r.ReadUvarint(), SentAt: field.ReadInstant(r), EchoAt: field.ReadInstant(r)}
 	m.GrantAt, m.Token = m.EchoAt.Add(-field.ReadDuration(r)), r.ReadUint64()
-	if r.HasMore() {
-		m.Process = rangelog.ProcessID(r.ReadUvarint())
-	}
+	m.Process, m.ResumedAt = rangelog.ProcessID(d.readOptionalNumber()), clock.Instant(d.readOptionalNumber())
 	return m
 }
 

@@ -53,7 +53,7 @@ func listSamples() []sample {
 		newSample(Subscribe{IsVoterFlag, CopyReport{position, 1 << 41, 3, lineage.Ancestry{1 << 50}}}, (*Decoder).ReadSubscribe),
 		newSample(ReleasedTerm(1<<50), func(d *Decoder) ReleasedTerm { return ReleasedTerm(d.ReadNumber()) }),
 		newSample(Follow{position, 5, 1 << 50, 3}, (*Decoder).ReadFollow),
-		newSample(LeaseReply{1, 2, 3 * millisecond, 9 * millisecond, 5 * millisecond, 1 << 50}, (*Decoder).ReadLeaseReply),
+		newSample(LeaseReply{1, 2, 3 * millisecond, 9 * millisecond, 5 * millisecond, 1 << 50, 2 * millisecond}, (*Decoder).ReadLeaseReply),
 		newSample(VoterReport{1, 2, 3, 4, 5, 6, true, false, true, time.Second, clock.Exchange{
 			SentAt: 7, HoldTime: 8, LatestAtRequest: 9, EarliestAtReply: -10, HasSource: true,
 		}, 500, time.Second}, (*Decoder).ReadVoterReport),

@@ -295,6 +295,9 @@ func (e *Engine) sendLeaseReply(p *peer) {
 	if reply.Sequence == 1 {
 		header.Process = e.processID
 	}
+	if resumedAt := e.getPossibleResumeTime(); resumedAt != 0 && p != e.self && !e.isPausedSeparately(p) {
+		header.ResumedAt = resumedAt
+	}
 	payload := e.appendVerification(header.AppendTo(e.getLeaseBuffer(p)))
 	if payload = s.settings.AppendTimestamp(payload, e.settings); s.needsReport {
 		payload = e.appendAttestations(e.appendConfirmationAge(s.settings.AppendChunk(payload, e.settings), s))

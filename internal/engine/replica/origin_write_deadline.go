@@ -24,6 +24,8 @@ type clockReference struct {
 	pauseDetector *clock.PauseDetector
 	// continuousSince is the time of the first of the samples between which pauseDetector has found no pause, or zero.
 	continuousSince clock.Instant
+	// resumedAt is the peer's last message.LeaseReply.ResumedAt. A change restarts continuousSince, because the same pause may have stopped this node.
+	resumedAt clock.Instant
 	// maxWallOffset is an upper bound of the peer's wall time minus its running time, or zero if it has reported none.
 	maxWallOffset int64
 	// minLocalWallOffset is a lower bound of the peer's wall time minus this node's elapsed time, or zero.
@@ -46,10 +48,11 @@ func (e *Engine) recordClockReference(p *peer, reply message.LeaseReply) {
 	}
 	if p.reference.token == reply.Token {
 		// A copy checks the sample, because the stream's detector gets no reply that is out of sequence.
-		if detector := p.holderStream.pauseDetector; !detector.HasReference(&e.clock.reading) || detector.CheckReply(&e.clock.reading, reply.EchoAt, reply.SentAt) {
+		if detector := p.holderStream.pauseDetector; !detector.HasReference(&e.clock.reading) || detector.CheckReply(&e.clock.reading, reply.EchoAt, reply.SentAt) ||
+			reply.ResumedAt != p.reference.resumedAt {
 			p.reference.continuousSince = e.clock.now
 		}
-		p.reference.sentAt, p.reference.receivedAt = reply.SentAt, e.getRunningTime()
+		p.reference.sentAt, p.reference.receivedAt, p.reference.resumedAt = reply.SentAt, e.getRunningTime(), reply.ResumedAt
 		if e.isPausedSeparately(p) {
 			e.recordPauseCheck(p.reference.continuousSince, reply.EchoAt)
 		}

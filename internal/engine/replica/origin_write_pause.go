@@ -52,6 +52,9 @@ func (e *Engine) checkForPause(target *peer, start timeoutStart) pauseCheck {
 		return pauseExcluded
 	}
 	result := pauseCheckUnavailable
+	if target.reference.resumedAt != 0 { // Its wall clock may have stopped together with this node's.
+		result = pauseCheckPending
+	}
 	for _, p := range e.peerList {
 		switch since := p.reference.continuousSince; {
 		case !e.isPausedSeparately(p) || since == 0 || since >= start.at:

@@ -107,6 +107,31 @@ var pausedWriteScenarios = []scenario{
 		s.requireNoOverwrite(s.startTemplate(1, "SET key id"))
 		s.runFor(answerTimeout)
 	}},
+	{"paused-origin-outlasts-paused-leader", 1, 2, func(chosen *settings) {
+		useScheduledWrites(chosen)
+		chosen.siteNodeCounts[0], chosen.rangeCount, chosen.copiesPerSite = 2, 2, 2
+	}, func(s *simulation) {
+		const origin, duration = 2, 5 * time.Second
+		s.runUntil(func() bool { return isLeader(s.getNode(1)) })
+		s.runFor(3 * time.Second)
+		s.hasWrongClocks = true
+		s.runTemplate(origin, "SET key id")
+		// Only the leader learns of the pause.
+		s.addLinkFault(duration+answerTimeout, linkFault{isStalled: true, isAffected: func(from, to *node, _ transport.Channel) bool {
+			return to.id == origin && from.site != to.site
+		}})
+		s.addLinkFault(duration+time.Second, linkFault{lossChance: 1, isAffected: func(from, to *node, channel transport.Channel) bool {
+			return from.id == origin && channel == transport.RequestChannel
+		}})
+		s.startTemplate(origin, "SET key id")
+		s.runFor(10 * time.Millisecond)
+		s.startMachinePause(origin, duration)
+		s.pauseMachine(1, duration, func() {})
+		s.runFor(800 * time.Millisecond)
+		later := s.startTemplate(1, "SET key id")
+		s.requireSuccess(later)
+		s.requireNoOverwrite(later)
+	}},
 }
 
 func useTwoScheduledSlots(chosen *settings) {
