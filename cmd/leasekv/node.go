@@ -39,7 +39,7 @@ func (c *nodeListCommand) Run(ctx context.Context, output io.Writer) error {
 	}
 	cluster := record.Cluster
 	rangeCounts, voteCounts := make(map[topology.NodeID]int), make(map[topology.NodeID]int)
-	for index := range cluster.RangeCount {
+	for index := range cluster.CountAllRanges() {
 		for _, id := range cluster.GetVoters(topology.RangeID(index)) {
 			voteCounts[id]++
 		}

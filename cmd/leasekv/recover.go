@@ -31,6 +31,7 @@ type recoverCommand struct {
 	Kept              []string      `name:"keep" xor:"keep" placeholder:"NODE|SITE" help:"Where histories conflict, keep that of these nodes."`
 	Destroyed         []string      `xor:"destroyed" placeholder:"NODE|SITE|ID" help:"Remove these nodes, which will never run again. An ID names a node that was replaced or removed. Refused while any node hears from one."`
 	Absent            []string      `placeholder:"NODE|SITE" help:"Resume without these nodes, which do not answer and stay members. Pass it only with the current configuration file."`
+	Keyspaces         []string      `name:"keyspace" hidden:"" placeholder:"NAME" help:"Cover only these keyspaces, of which global has the keys without a prefix (default: all)."`
 	AssumesPoweredOff bool          `name:"assume-powered-off" help:"Resume even if too few sites answer to stop the destroyed voters. If those still run, they serve stale reads and lose writes."`
 	IsJSON            bool          `name:"json" help:"Print the report as JSON, and the progress on standard error."`
 	Timeout           time.Duration `default:"5s" help:"How long to wait for each answer of a node."`
@@ -44,6 +45,7 @@ type recoveryRun struct {
 	names        nodeNames
 	absentNodes  []topology.NodeID
 	keptNodes    []topology.NodeID
+	keyspaces    []topology.KeyspaceID
 	report       recoveryReport
 	lastProgress forcedrecovery.Progress
 }
@@ -103,6 +105,9 @@ func (r *recoveryRun) prepareCluster(configuration *config.Config) error {
 	for _, node := range slices.Concat(configuration.Cluster.Nodes, r.client.Cluster.Nodes) {
 		r.names[node.ID] = node.Name
 	}
+	if err := r.selectKeyspaces(); err != nil {
+		return err
+	}
 	if r.keptNodes, err = resolveNodeNames(r.client.Cluster, "--keep", r.Kept); err != nil {
 		return err
 	}
@@ -125,6 +130,23 @@ func (r *recoveryRun) prepareCluster(configuration *config.Config) error {
 	fmt.Fprintf(r.textOutput, "Writing membership version %d to %s.\n", r.client.Cluster.Version, r.ConfigPath)
 	if err := config.WriteForCluster(r.ConfigPath, configuration, r.client.Cluster); err != nil {
 		return wrapConfigUpdateError(err, r.ConfigPath, r.client.Cluster, "repeat this command, which has resumed no range yet")
+	}
+	return nil
+}
+
+func (r *recoveryRun) selectKeyspaces() error {
+	var named []topology.KeyspaceID
+	for _, name := range r.Keyspaces {
+		id, err := r.client.Cluster.FindKeyspace(name)
+		if err != nil {
+			return fmt.Errorf("--keyspace: %w", err)
+		}
+		named = append(named, id)
+	}
+	r.keyspaces = slices.DeleteFunc(r.client.Cluster.ListKeyspaceIDs(), func(id topology.KeyspaceID) bool { return len(named) > 0 && !slices.Contains(named, id) })
+	// The membership of a region that is cut off would undo the changes that the rest of the cluster makes meanwhile.
+	if len(r.Destroyed) > 0 && r.keyspaces[0] != topology.GlobalKeyspace {
+		return fmt.Errorf("--destroyed changes the membership of the whole cluster, so --keyspace must include %s", topology.GlobalKeyspaceName)
 	}
 	return nil
 }
@@ -162,20 +184,25 @@ func (r *recoveryRun) removeDestroyedNodes(fileCluster *topology.Cluster) error 
 	if err != nil {
 		return fmt.Errorf("--destroyed: %w", err)
 	}
-	if err := r.checkFencing(cluster); err != nil {
-		return err
+	for _, id := range cluster.ListChangedKeyspaces(next) {
+		if err := r.checkFencing(cluster.SelectKeyspace(id), id); err != nil {
+			return err
+		}
 	}
 	r.client.Cluster = next.StampAfter(cluster, time.Now())
 	fmt.Fprintf(r.textOutput, "Without %s, the voter sites are %s.\n", formatShortList(r.names.listNames(destroyed)), formatShortList(listVoterSites(next)))
+	for _, keyspace := range next.Keyspaces {
+		fmt.Fprintf(r.textOutput, "Those of keyspace %s are %s.\n", keyspace.Name, formatShortList(keyspace.VoterSites))
+	}
 	return nil
 }
 
 // checkFencing precedes the removal of the destroyed nodes. If those are the serving side of a partition, even a refused
 // recovery would otherwise stop them permanently when the partition ends.
-func (r *recoveryRun) checkFencing(cluster *topology.Cluster) error {
-	voterSets := make([][]topology.NodeID, cluster.RangeCount)
-	for index := range voterSets {
-		voterSets[index] = cluster.GetVoters(topology.RangeID(index))
+func (r *recoveryRun) checkFencing(cluster *topology.Cluster, keyspace topology.KeyspaceID) error {
+	var voterSets [][]topology.NodeID
+	for rangeID := range cluster.IterateRanges(keyspace) {
+		voterSets = append(voterSets, cluster.GetVoters(rangeID))
 	}
 	mayLackVoterChange := cluster.HasStandbys() && !forcedrecovery.KnowsLatestVoters(cluster, r.client.ListCopies())
 	fencing := forcedrecovery.PlanFencing(cluster, slices.CompactFunc(voterSets, slices.Equal), mayLackVoterChange, func(id topology.NodeID) bool { return r.client.Errors[id] == nil })
@@ -238,6 +265,12 @@ func (r *recoveryRun) printProgress(progress forcedrecovery.Progress) {
 
 func (r *recoveryRun) buildReport(plans []forcedrecovery.Plan) recoveryReport {
 	report := buildRecoveryReport(r.client.Cluster, r.names, plans, slices.Collect(maps.Keys(r.client.Errors)))
+	report.RangeCount *= len(r.keyspaces)
+	for id := range r.client.Cluster.CountKeyspaces() {
+		if !slices.Contains(r.keyspaces, id) {
+			report.OmittedKeyspaces = append(report.OmittedKeyspaces, r.client.Cluster.GetKeyspace(id).GetName())
+		}
+	}
 	if r.AssumesPoweredOff {
 		report.UnfencedConfirmers = nil
 	}
@@ -247,7 +280,7 @@ func (r *recoveryRun) buildReport(plans []forcedrecovery.Plan) recoveryReport {
 func (r *recoveryRun) recoverRanges(leasePeriod time.Duration) error {
 	coordinator := &forcedrecovery.Coordinator{
 		Nodes: r.client, Cluster: r.client.Cluster, LeasePeriod: leasePeriod, Mode: r.getMode(), KeptNodes: r.keptNodes, DrawNonce: rand.Uint64,
-		AbsentNodes: r.absentNodes, AssumesPoweredOff: r.AssumesPoweredOff, ReportProgress: r.printProgress,
+		Keyspaces: r.keyspaces, AbsentNodes: r.absentNodes, AssumesPoweredOff: r.AssumesPoweredOff, ReportProgress: r.printProgress,
 		ReportPlans: func(plans []forcedrecovery.Plan) {
 			report := r.buildReport(plans)
 			fmt.Fprint(r.textOutput, report.formatText())
@@ -276,6 +309,9 @@ func suggestRerun(err error) error {
 func (r *recoveryRun) explainError(err error) error {
 	const noRestoreRemedy = "--if-lossless --assume-no-restore, provided that no voter runs on a snapshot of its disk or machine"
 	blocked := fmt.Sprintf("%d of %d ranges are blocked", r.report.BlockedRangeCount-r.report.ResumedRangeCount, r.report.RangeCount)
+	if names := r.report.BlockedKeyspaces; len(names) > 1 {
+		blocked += fmt.Sprintf(" (in the keyspaces %s, which --keyspace can resume separately)", formatShortList(names))
+	}
 	switch {
 	case errors.Is(err, forcedrecovery.ErrBlocked):
 		flag := "--accept-data-loss"

@@ -33,6 +33,10 @@ type recoveryReport struct {
 	// DroppedEntryCount is the sum over the truncated ranges.
 	DroppedEntryCount uint64 `json:"dropped_entry_count"`
 
+	// These two are empty in a cluster without regional keyspaces.
+	BlockedKeyspaces []string `json:"blocked_keyspaces,omitempty"`
+	OmittedKeyspaces []string `json:"omitted_keyspaces,omitempty"`
+
 	UnreachableNodes   []string              `json:"unreachable_nodes,omitempty"`
 	MissingNodes       []string              `json:"missing_nodes,omitempty"`       // See forcedrecovery.Plan.MissingNodes.
 	UnconfirmedNodes   []string              `json:"unconfirmed_nodes,omitempty"`   // See forcedrecovery.Plan.UnconfirmedNodes.
@@ -77,7 +81,13 @@ func buildRecoveryReport(cluster *topology.Cluster, names nodeNames, plans []for
 	}
 	var missing, unconfirmed, unfenced, partitioned []topology.NodeID
 	for _, plan := range plans {
-		r.Causes, missing = addToGroup(r.Causes, plan.Blockage.Describe(names.getName(plan.Blockage.Node)), plan.Range), append(missing, plan.MissingNodes...)
+		cause := plan.Blockage.Describe(names.getName(plan.Blockage.Node))
+		if name := cluster.GetKeyspace(cluster.GetRangeKeyspace(plan.Range)).GetName(); len(cluster.Keyspaces) > 0 {
+			if cause = "in keyspace " + name + ", " + cause; !slices.Contains(r.BlockedKeyspaces, name) {
+				r.BlockedKeyspaces = append(r.BlockedKeyspaces, name)
+			}
+		}
+		r.Causes, missing = addToGroup(r.Causes, cause, plan.Range), append(missing, plan.MissingNodes...)
 		unconfirmed, unfenced = append(unconfirmed, plan.UnconfirmedNodes...), append(unfenced, plan.UnfencedConfirmers...)
 		if len(plan.Conflict) > 0 {
 			r.Conflicts = addToGroup(r.Conflicts, describeConflict(names, plan.Conflict), plan.Range)
@@ -151,6 +161,9 @@ func (r *recoveryReport) formatText() string {
 	var text strings.Builder
 	if len(r.UnreachableNodes) > 0 {
 		fmt.Fprintf(&text, "No answer from %s, whose copies are not considered.\n", formatShortList(r.UnreachableNodes))
+	}
+	if len(r.OmittedKeyspaces) > 0 {
+		fmt.Fprintf(&text, "The keyspaces %s are not considered.\n", formatShortList(r.OmittedKeyspaces))
 	}
 	if r.BlockedRangeCount == 0 {
 		return text.String()

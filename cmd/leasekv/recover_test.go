@@ -58,10 +58,10 @@ func TestSmallerSideOfAPartitionRemovesNoNode(t *testing.T) {
 	require.NoError(t, err)
 	r := &recoveryRun{recoverCommand: &recoverCommand{AcceptsDataLoss: true}, client: &admin.RecoveryClient{Cluster: configuration.Cluster, Errors: silent}}
 	for _, id := range []topology.NodeID{1, 2, 4, 5, 6} {
-		require.NoError(t, r.checkFencing(configuration.Cluster))
+		require.NoError(t, r.checkFencing(configuration.Cluster, topology.GlobalKeyspace))
 		silent[id] = io.EOF
 	}
-	require.ErrorContains(t, r.checkFencing(configuration.Cluster), "--assume-powered-off")
+	require.ErrorContains(t, r.checkFencing(configuration.Cluster, topology.GlobalKeyspace), "--assume-powered-off")
 	r.AssumesPoweredOff = true
-	require.NoError(t, r.checkFencing(configuration.Cluster))
+	require.NoError(t, r.checkFencing(configuration.Cluster, topology.GlobalKeyspace))
 }

@@ -56,6 +56,8 @@ type Coordinator struct {
 	Cluster     *topology.Cluster
 	LeasePeriod time.Duration // It rises to the longest that a copy reports.
 	Mode        Mode
+	// Keyspaces, unless it is empty, limits the run to these.
+	Keyspaces []topology.KeyspaceID
 	// KeptNodes have the history to resume where histories conflict. The first that has one of them decides.
 	KeptNodes []topology.NodeID
 	// AbsentNodes need not confirm that Cluster has the latest voters, because the operator does.
@@ -143,7 +145,20 @@ func (c *Coordinator) Run() (result Result, err error) {
 			return result, ErrNoSiteLease
 		}
 	}
-	return result, fmt.Errorf("%d of %d ranges do not serve yet, which leasekv status follows", len(result.Blocked)+result.PendingCount, c.Cluster.RangeCount)
+	return result, fmt.Errorf("%d of %d ranges do not serve yet, which leasekv status follows", len(result.Blocked)+result.PendingCount, c.CountRanges())
+}
+
+// CountRanges returns the number of ranges that the run covers.
+func (c *Coordinator) CountRanges() int {
+	return c.Cluster.RangeCount * len(slices.DeleteFunc(c.Cluster.ListKeyspaceIDs(), c.isKeyspaceOmitted))
+}
+
+func (c *Coordinator) isKeyspaceOmitted(id topology.KeyspaceID) bool {
+	return len(c.Keyspaces) > 0 && !slices.Contains(c.Keyspaces, id)
+}
+
+func (c *Coordinator) isRangeOmitted(rangeID topology.RangeID) bool {
+	return c.isKeyspaceOmitted(c.Cluster.GetRangeKeyspace(rangeID))
 }
 
 // checkPlans returns nil if all plans may be carried out.
@@ -173,7 +188,7 @@ func (c *Coordinator) checkPlans(plans []Plan) error {
 		case c.Mode == ResumeIfLossless && plan.AssumesNoRestore:
 			return ErrTooFewLogs
 		}
-		if err := plan.Validate(c.Cluster.RangeCount); err != nil {
+		if err := plan.Validate(c.Cluster.CountAllRanges()); err != nil {
 			return err
 		}
 	}
@@ -181,9 +196,12 @@ func (c *Coordinator) checkPlans(plans []Plan) error {
 }
 
 func (c *Coordinator) buildSurveys(copies map[topology.NodeID][]Copy) []survey {
-	surveys, isAnswered := make([]survey, c.Cluster.RangeCount), map[topology.NodeID]bool{}
-	for index := range surveys {
-		surveys[index] = survey{cluster: c.Cluster, rangeID: topology.RangeID(index), isAnswered: isAnswered, kept: c.KeptNodes, absent: c.AbsentNodes}
+	surveys, isAnswered := make([]survey, c.Cluster.CountAllRanges()), map[topology.NodeID]bool{}
+	for id := range c.Cluster.CountKeyspaces() {
+		view := c.Cluster.SelectKeyspace(id)
+		for rangeID := range view.IterateRanges(id) {
+			surveys[rangeID] = survey{cluster: view, rangeID: rangeID, isAnswered: isAnswered, kept: c.KeptNodes, absent: c.AbsentNodes}
+		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(copies)) {
 		isAnswered[id] = true
@@ -236,10 +254,12 @@ func (s *survey) hasData() bool {
 // each that is still blocked. pendingCount counts the others that do not serve yet.
 func (c *Coordinator) planRecovery() (plans []Plan, pendingCount int, _ error) {
 	var hasData bool
-	servingCount, err := c.pollUntilDone("wait for automatic recovery", c.Cluster.RangeCount, 3*c.LeasePeriod, func(surveys []survey) (servingCount int) {
+	servingCount, err := c.pollUntilDone("wait for automatic recovery", c.CountRanges(), 3*c.LeasePeriod, func(surveys []survey) (servingCount int) {
 		plans, hasData = nil, false
 		for _, s := range surveys {
-			hasData = hasData || s.hasData()
+			if hasData = hasData || s.hasData(); c.isRangeOmitted(s.rangeID) {
+				continue
+			}
 			if blockage := s.findBlockage(); blockage.Cause != recovery.NotBlocked {
 				plans = append(plans, s.buildPlan(blockage))
 			} else if !s.hasData() {
@@ -253,7 +273,7 @@ func (c *Coordinator) planRecovery() (plans []Plan, pendingCount int, _ error) {
 	if err == nil && !hasData && !c.ResumesEmptyCluster {
 		err = ErrNoData
 	}
-	return plans, c.Cluster.RangeCount - servingCount - len(plans), err
+	return plans, c.CountRanges() - servingCount - len(plans), err
 }
 
 // stopVoters is the first phase. It fences the ranges at every node that answers, and replaces each plan by one from those

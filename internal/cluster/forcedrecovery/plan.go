@@ -50,7 +50,7 @@ type Plan struct {
 
 // survey is the state of one range at the nodes that answered.
 type survey struct {
-	cluster       *topology.Cluster
+	cluster       *topology.Cluster // The view of the range's keyspace.
 	rangeID       topology.RangeID
 	copies        []Copy
 	earlierCopies []Copy // Of the previous survey.
@@ -231,9 +231,7 @@ func (s *survey) listMissingNodes(best Copy) (missing []topology.NodeID) {
 		needsEveryHolder = needsEveryHolder || len(missing) == 0 && !hasFencedSites && siteCount-answeredCount > 1 // Two sites can be a majority.
 		// One change moves a sole vote to any node, and no other site needs to learn of that.
 		if len(missing) == 0 && slices.ContainsFunc(s.findNewest().VoterSets, func(voters []topology.NodeID) bool { return len(voters) == 1 }) {
-			for _, site := range s.cluster.Sites {
-				missing = append(missing, s.listSilentNodes(s.cluster.GetSiteNodes(site.Name))...)
-			}
+			missing = s.listSilentMembers()
 		}
 	}
 	for _, site := range s.cluster.Sites {
@@ -264,14 +262,19 @@ func (s *survey) listMissingCandidates() []topology.NodeID {
 }
 
 // listUnconfirmedNodes returns every silent node that the operator has not named, unless the others know the latest voters.
-func (s *survey) listUnconfirmedNodes() (unconfirmed []topology.NodeID) {
+func (s *survey) listUnconfirmedNodes() []topology.NodeID {
 	if s.knowsLatestVoters() {
 		return nil
 	}
-	for _, site := range s.cluster.Sites {
-		unconfirmed = append(unconfirmed, s.listSilentNodes(s.cluster.GetSiteNodes(site.Name))...)
+	return slices.DeleteFunc(s.listSilentMembers(), func(id topology.NodeID) bool { return slices.Contains(s.absent, id) })
+}
+
+// listSilentMembers includes the sites outside the range's keyspace, to which a change can have moved it.
+func (s *survey) listSilentMembers() (silent []topology.NodeID) {
+	for _, site := range s.cluster.SelectKeyspace(topology.GlobalKeyspace).Sites {
+		silent = append(silent, s.listSilentNodes(s.cluster.GetSiteNodes(site.Name))...)
 	}
-	return slices.DeleteFunc(unconfirmed, func(id topology.NodeID) bool { return slices.Contains(s.absent, id) })
+	return silent
 }
 
 // isLogSuperseded reports whether a node knows a generation that voter can only have had on another disk.

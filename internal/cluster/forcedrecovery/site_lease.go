@@ -39,19 +39,21 @@ func PlanFencing(cluster *topology.Cluster, voterSets [][]topology.NodeID, mayLa
 	return fencing
 }
 
-// KnowsLatestVoters reports whether the nodes that have reported copies would know of a change of the voters in every range.
+// KnowsLatestVoters reports whether the nodes that have reported copies would know of a change of the voters in every range of GlobalKeyspace.
 func KnowsLatestVoters(cluster *topology.Cluster, copies map[topology.NodeID][]Copy) bool {
-	return !slices.ContainsFunc((&Coordinator{Cluster: cluster}).buildSurveys(copies), func(s survey) bool {
+	return !slices.ContainsFunc((&Coordinator{Cluster: cluster}).buildSurveys(copies)[:cluster.RangeCount], func(s survey) bool {
 		return len(s.findNewest().VoterSets) == 0 || !s.knowsLatestVoters()
 	})
 }
 
 // lacksConfirmers reports whether the nodes that answered the last survey are too few for the site lease of some range.
 func (c *Coordinator) lacksConfirmers() bool {
-	layout := c.Cluster.BuildSiteLayout()
-	return layout.GetSiteQuorum() > 0 && slices.ContainsFunc(c.lastSurveys, func(s survey) bool {
-		isSilent := func(id topology.NodeID) bool { return !s.isAnswered[id] }
-		return !s.isServing(0) && layout.ListUnfencedConfirmers(c.Cluster.GetVoters(s.rangeID), isSilent) == nil
+	return slices.ContainsFunc(c.lastSurveys, func(s survey) bool {
+		if s.isServing(0) || c.isRangeOmitted(s.rangeID) {
+			return false
+		}
+		layout, isSilent := s.cluster.BuildSiteLayout(), func(id topology.NodeID) bool { return !s.isAnswered[id] }
+		return layout.GetSiteQuorum() > 0 && layout.ListUnfencedConfirmers(c.Cluster.GetVoters(s.rangeID), isSilent) == nil
 	})
 }
 

@@ -183,13 +183,13 @@ func (e *execution) beginChange(ctx context.Context, record *Record, statuses St
 			continue
 		}
 		if rangeID, isFound := forcedrecovery.FindRangeWithoutMajority(record.Cluster, e.Nodes.ListCopies(ctx, record.Cluster), node.ID); isFound {
-			return nil, fmt.Errorf("range %d has no majority of running voters without %s; %s", rangeID, node.Name, restartAdvice)
+			return nil, fmt.Errorf("%s has no majority of running voters without %s; %s", record.Cluster.DescribeRange(rangeID), node.Name, restartAdvice)
 		}
 	}
 	if err := cmp.Or(record.checkOutdatedHolders(next.Change.Target, statuses), record.checkUnsupersededCount(next.Change.Target, statuses)); err != nil {
 		return nil, err
 	}
-	next.UnsupersededClusters = append(record.listUnsupersededClusters(statuses), summarizeCluster(record.Cluster))
+	next.UnsupersededClusters = append(record.listUnsupersededClusters(statuses), record.summarizeChangedKeyspaces(next.Change.Target)...)
 	next.Change.Commands = append(slices.Clip(next.Change.Commands), e.request.Command)
 	state := RequestState{ID: e.requestID, Command: e.request.Command}
 	for _, node := range next.Change.Target.Nodes {
@@ -249,7 +249,7 @@ func (r *Record) MeasureProgress(statuses Statuses) Progress {
 			progress.WaitingFor = append(progress.WaitingFor, node.Name+" "+reason)
 		}
 	}
-	if err := checkQuorums(r.Cluster, 0, func(id topology.NodeID) bool { return statuses[id] == nil }); err != nil {
+	if err := checkQuorums(r.Cluster, r.Cluster.ListChangedKeyspaces(r.Change.Origin, r.Change.Target), 0, func(id topology.NodeID) bool { return statuses[id] == nil }); err != nil {
 		progress.WaitingFor = append(progress.WaitingFor, err.Error())
 	} else if voter := r.findSilentVoter(statuses); voter != nil && len(progress.WaitingFor) > 0 && r.Change.Step == topology.StepSwitch {
 		reason := " does not answer, so its ranges keep their old voters; start or replace it"
@@ -267,10 +267,10 @@ func (r *Record) MeasureProgress(statuses Statuses) Progress {
 // findSilentVoter returns a voter that does not answer, in a range whose voters change. Such a range does not give
 // up a working voter.
 func (r *Record) findSilentVoter(statuses Statuses) *topology.Node {
-	for index := range r.Cluster.RangeCount {
-		voters := r.Cluster.GetVoters(topology.RangeID(index))
+	for rangeID := range topology.RangeID(r.Cluster.CountAllRanges()) {
+		voters := r.Cluster.GetVoters(rangeID)
 		if silentIndex := slices.IndexFunc(voters, func(id topology.NodeID) bool { return statuses[id] == nil }); silentIndex >= 0 &&
-			!slices.Equal(voters, r.Change.Origin.GetVoters(topology.RangeID(index))) {
+			!slices.Equal(voters, r.Change.Origin.GetVoters(rangeID)) {
 			return r.Cluster.GetNode(voters[silentIndex])
 		}
 	}

@@ -128,7 +128,7 @@ func (f *fakeNodes) CollectStatuses(_ context.Context, nodes []topology.Node) St
 
 func (f *fakeNodes) ListCopies(_ context.Context, cluster *topology.Cluster) map[topology.NodeID][]forcedrecovery.Copy {
 	copies := map[topology.NodeID][]forcedrecovery.Copy{}
-	for rangeID := range topology.RangeID(cluster.RangeCount) {
+	for rangeID := range topology.RangeID(cluster.CountAllRanges()) {
 		voters := cluster.GetVoters(rangeID)
 		for _, id := range voters {
 			if !strings.Contains(f.downNames+f.blockedNames, cluster.GetNode(id).Name) {
@@ -283,7 +283,7 @@ func TestAbortThatNeedsASilentNodeIsRefused(t *testing.T) {
 
 func TestRecordsOfEarlierReleasesAreSuccessorsOrNameTheCause(t *testing.T) {
 	current, decodedByVersion7 := newFakeNodes(t, 1).getRecord(), newFakeNodes(t, 1).getRecord()
-	current.Cluster.DestroyedNodeIDs, current.UnsupersededClusters = []topology.NodeID{9}, []ClusterSummary{summarizeCluster(current.Cluster)}
+	current.Cluster.DestroyedNodeIDs, current.UnsupersededClusters = []topology.NodeID{9}, []ClusterSummary{summarizeKeyspace(current.Cluster, topology.GlobalKeyspace)}
 	require.NoError(t, current.CheckSuccessor(decodedByVersion7.linkSuccessor(&Record{Cluster: decodedByVersion7.Cluster})))
 	require.ErrorContains(t, current.CheckSuccessor(&Record{Revision: 1, Cluster: current.Cluster}), "older release")
 }

@@ -141,7 +141,7 @@ func (o *observations) listDueMoves(cluster *topology.Cluster, delay time.Durati
 
 // checkAvailability returns an error if a range has no majority, or would tolerate fewer failures during move than before.
 func (o *observations) checkAvailability(cluster *topology.Cluster, move VoterMove, statuses Statuses) error {
-	if err := checkQuorums(cluster, 0, func(id topology.NodeID) bool { return o.nodes[id].silence.isActive }); err != nil {
+	if err := checkQuorums(cluster, []topology.KeyspaceID{topology.GlobalKeyspace}, 0, func(id topology.NodeID) bool { return o.nodes[id].silence.isActive }); err != nil {
 		return err
 	}
 	// Until a move ends, neither of its sites counts toward the site lease (rule R12).

@@ -107,6 +107,9 @@ func (r *Record) validate() error {
 	if r.Cluster == nil || r.Change != nil && (r.Change.Origin == nil || r.Change.Target == nil) {
 		return fmt.Errorf("membership revision %d lacks a placement table", r.Revision)
 	}
+	if r.Change != nil && (!r.Change.Origin.HasSameKeyspaces(r.Cluster) || !r.Change.Target.HasSameKeyspaces(r.Cluster)) {
+		return fmt.Errorf("the placement tables of membership revision %d have different keyspaces", r.Revision)
+	}
 	return nil
 }
 
@@ -148,6 +151,9 @@ func (r *Record) CheckSuccessor(next *Record) error {
 		return fmt.Errorf("revision %d was derived from another membership than the current revision %d", next.Revision, r.Revision)
 	}
 	current, proposed := r.Cluster, next.Cluster
+	if !proposed.HasSameKeyspaces(current) {
+		return fmt.Errorf("%w: version %d has other keyspaces than version %d", admin.ErrForbidden, proposed.Version, current.Version)
+	}
 	if proposed.RangeCount != current.RangeCount || !proposed.IsNewerThan(current) && proposed.GetID() != current.GetID() {
 		return fmt.Errorf("version %d with %d ranges cannot follow version %d with %d ranges",
 			proposed.Version, proposed.RangeCount, current.Version, current.RangeCount)

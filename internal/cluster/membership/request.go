@@ -43,17 +43,22 @@ func NewChange(command string, getTarget func(*topology.Cluster) (*topology.Clus
 		if err != nil {
 			return nil, err
 		}
-		if err := errors.Join(checkAddresses(target), checkQuorums(current, 0, isDown)); err != nil {
+		keyspaces := current.ListChangedKeyspaces(target)
+		if err := errors.Join(checkAddresses(target), checkQuorums(current, keyspaces, 0, isDown)); err != nil {
 			return nil, err
 		}
-		if err := checkQuorums(target, 0, isDown); err != nil {
+		if err := checkQuorums(target, keyspaces, 0, isDown); err != nil {
 			return nil, fmt.Errorf("after the change, %w", err)
 		}
 		required := current.ListGainingNodes(target)
 		if index := slices.IndexFunc(required, isDown); index >= 0 {
 			return nil, fmt.Errorf("node %s would receive ranges but does not answer; start or replace it first", current.GetNode(required[index]).Name)
 		}
-		if record.Change != nil {
+		leaving := current.ListLeavingNodes(target)
+		if index := slices.IndexFunc(leaving, isDown); index >= 0 {
+			return nil, fmt.Errorf("node %s would have to discard a keyspace but does not answer; start, replace or remove it first", current.GetNode(leaving[index]).Name)
+		}
+		if required = append(required, leaving...); record.Change != nil {
 			record.endRequests(fmt.Sprintf("was superseded by %q", command), func(state RequestState) bool { return state.Command == abortCommand })
 			return record.redirectChange(target, append(required, slices.DeleteFunc(slices.Clone(record.Change.RequiredNodes), isDown)...))
 		}
@@ -142,7 +147,7 @@ func NewReplacement(command, name string, update func(*topology.Node)) Request {
 			return nil, fmt.Errorf("node %s is being removed, which does not wait for it; run leasekv node resume", name)
 		}
 		// Only the old ID, restarted even with an empty disk, can complete a quorum that has been lost (rule R6).
-		if err := checkQuorums(current, old.ID, func(id topology.NodeID) bool { return statuses[id] == nil }); err != nil {
+		if err := checkQuorums(current, current.ListKeyspaceIDs(), old.ID, func(id topology.NodeID) bool { return statuses[id] == nil }); err != nil {
 			return nil, fmt.Errorf("%w; %s", err, restartAdvice)
 		}
 		replacement := *old
@@ -168,11 +173,11 @@ func NewReplacement(command, name string, update func(*topology.Node)) Request {
 	}}
 }
 
-// checkQuorums returns an error if a range lacks a majority of voters that are up. If voter is not zero, it checks
-// only the ranges of that node.
-func checkQuorums(cluster *topology.Cluster, voter topology.NodeID, isDown func(topology.NodeID) bool) error {
-	for index := range cluster.RangeCount {
-		voters := cluster.GetVoters(topology.RangeID(index))
+// checkQuorums returns an error if a range of keyspaces lacks a majority of voters that are up. If voter is not zero,
+// it checks only the ranges of that node.
+func checkQuorums(cluster *topology.Cluster, keyspaces []topology.KeyspaceID, voter topology.NodeID, isDown func(topology.NodeID) bool) error {
+	for rangeID := range cluster.IterateRanges(keyspaces...) {
+		voters := cluster.GetVoters(rangeID)
 		var downNames []string
 		for _, id := range voters {
 			if isDown(id) {
@@ -180,7 +185,7 @@ func checkQuorums(cluster *topology.Cluster, voter topology.NodeID, isDown func(
 			}
 		}
 		if 2*len(downNames) >= len(voters) && (voter == 0 || slices.Contains(voters, voter)) {
-			return fmt.Errorf("range %d has no quorum: %d of its %d voters do not answer (%s)", index, len(downNames), len(voters), strings.Join(downNames, ", "))
+			return fmt.Errorf("%s has no quorum: %d of its %d voters do not answer (%s)", cluster.DescribeRange(rangeID), len(downNames), len(voters), strings.Join(downNames, ", "))
 		}
 	}
 	return nil

@@ -23,7 +23,7 @@ func (f *fakeNodes) checkPlacementOrder(current *topology.Cluster, next *Record)
 	if f.completedCluster == nil || next.Cluster.Version == current.Version {
 		return
 	}
-	for rangeID := range topology.RangeID(current.RangeCount) {
+	for rangeID := range topology.RangeID(current.CountAllRanges()) {
 		isHolder := func(cluster *topology.Cluster, id topology.NodeID) bool {
 			node := cluster.GetNode(id)
 			return node != nil && slices.Contains(cluster.GetHolders(node.Site, rangeID), id)
@@ -54,7 +54,7 @@ func TestAbortAtEveryStepKeepsThePlacementOrder(t *testing.T) {
 			}
 			abortCounts[change.Step]++
 			require.NoError(t, nodes.runRequest(NewAbort(), 100))
-			require.Equal(t, summarizeCluster(origin), summarizeCluster(nodes.getRecord().Cluster))
+			require.Equal(t, summarizeKeyspace(origin, topology.GlobalKeyspace), summarizeKeyspace(nodes.getRecord().Cluster, topology.GlobalKeyspace))
 			require.Equal(t, origin.HolderIntervals, nodes.getRecord().Cluster.HolderIntervals)
 		}
 	}

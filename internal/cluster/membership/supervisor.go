@@ -109,6 +109,6 @@ func (r *Record) applyVoterMove(move VoterMove, statuses Statuses) (*Record, err
 		}
 		*table = moved
 	}
-	next.UnsupersededClusters = append(r.listUnsupersededClusters(statuses), summarizeCluster(r.Cluster))
+	next.UnsupersededClusters = append(r.listUnsupersededClusters(statuses), summarizeKeyspace(r.Cluster, topology.GlobalKeyspace))
 	return &next, nil
 }

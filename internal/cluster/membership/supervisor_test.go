@@ -164,7 +164,7 @@ func TestStandbysBecomeNoMajorityThatRecoveryCouldMiss(t *testing.T) {
 	n := newSupervisedNodes(t)
 	n.silentNames = "a0 b0"
 	require.Len(t, n.runFor(time.Hour), 2)
-	n.record.UnsupersededClusters = append(n.record.UnsupersededClusters, summarizeCluster(newSupervisedNodes(t).record.Cluster))
+	n.record.UnsupersededClusters = append(n.record.UnsupersededClusters, summarizeKeyspace(newSupervisedNodes(t).record.Cluster, topology.GlobalKeyspace))
 	n.silentNames, n.unreachableNames = "a0 b0 c0", "f1 g1"
 	require.Empty(t, n.runFor(time.Hour))
 	require.Contains(t, n.obstacle, "would not know 3 of the 5 voters")

@@ -17,21 +17,30 @@ const maxUnsupersededCount = 64
 
 // ClusterSummary is the part of an earlier configuration on which that rule depends.
 type ClusterSummary struct {
+	Keyspace topology.KeyspaceID `json:"keyspace,omitempty"`
 	// NonVoterSites has the nodes of each non-voter site.
 	NonVoterSites [][]topology.NodeID `json:"witness_sites"`
 	// Voters has the voters of each range whose predecessor has other ones.
 	Voters map[topology.RangeID][]topology.NodeID `json:"voters"`
 }
 
-func summarizeCluster(cluster *topology.Cluster) ClusterSummary {
-	summary := ClusterSummary{Voters: map[topology.RangeID][]topology.NodeID{}}
-	for _, site := range cluster.Sites {
+// summarizeChangedKeyspaces describes r.Cluster in the keyspaces that a change to target concerns.
+func (r *Record) summarizeChangedKeyspaces(target *topology.Cluster) (summaries []ClusterSummary) {
+	for _, id := range r.Cluster.ListChangedKeyspaces(target) {
+		summaries = append(summaries, summarizeKeyspace(r.Cluster, id))
+	}
+	return summaries
+}
+
+func summarizeKeyspace(cluster *topology.Cluster, id topology.KeyspaceID) ClusterSummary {
+	summary := ClusterSummary{Keyspace: id, Voters: map[topology.RangeID][]topology.NodeID{}}
+	for _, site := range cluster.SelectKeyspace(id).Sites {
 		if !site.IsVoter {
 			summary.NonVoterSites = append(summary.NonVoterSites, cluster.GetSiteNodes(site.Name))
 		}
 	}
-	for rangeID := range topology.RangeID(cluster.RangeCount) {
-		if voters := cluster.GetVoters(rangeID); rangeID == 0 || !slices.Equal(voters, cluster.GetVoters(rangeID-1)) {
+	for rangeID := range cluster.IterateRanges(id) {
+		if voters := cluster.GetVoters(rangeID); cluster.GetGlobalRange(rangeID) == 0 || !slices.Equal(voters, cluster.GetVoters(rangeID-1)) {
 			summary.Voters[rangeID] = voters
 		}
 	}
@@ -71,21 +80,21 @@ func (r *Record) checkOutdatedHolders(target *topology.Cluster, statuses Statuse
 	if r.Change != nil {
 		accepted = r.Change.Target
 	}
-	for _, earlier := range append(slices.Clip(r.UnsupersededClusters), summarizeCluster(r.Cluster)) {
+	for _, earlier := range append(slices.Clip(r.UnsupersededClusters), r.summarizeChangedKeyspaces(target)...) {
 		names := r.listOutdatedHolders(earlier, statuses)
 		if len(names) == 0 {
 			continue
 		}
 		var earlierVoters []topology.NodeID
-		for rangeID := range topology.RangeID(target.RangeCount) {
+		for rangeID := range target.IterateRanges(earlier.Keyspace) {
 			if listed, isListed := earlier.Voters[rangeID]; isListed {
 				earlierVoters = listed
 			}
 			voters := target.GetVoters(rangeID)
 			unknown := slices.DeleteFunc(slices.Clone(voters), func(id topology.NodeID) bool { return slices.Contains(earlierVoters, id) })
 			if 2*len(unknown) > len(voters) && !slices.Equal(voters, accepted.GetVoters(rangeID)) {
-				return fmt.Errorf("half of the non-voter sites would not know %d of the %d voters of range %d, so a later leasekv recover could miss them; start, replace or remove %s first",
-					len(unknown), len(voters), rangeID, strings.Join(names, ", "))
+				return fmt.Errorf("half of the non-voter sites would not know %d of the %d voters of %s, so a later leasekv recover could miss them; start, replace or remove %s first",
+					len(unknown), len(voters), target.DescribeRange(rangeID), strings.Join(names, ", "))
 			}
 		}
 	}
@@ -108,11 +117,15 @@ func (r *Record) checkUnsupersededCount(target *topology.Cluster, statuses Statu
 // isNextSoleVoterUnknown reports whether the change has yet to give a sole vote to a node that it has added, while no non-voter has
 // r.Cluster. The recovery of a sole voter needs every node, so one is enough.
 func (r *Record) isNextSoleVoterUnknown(statuses Statuses) bool {
-	sites := summarizeCluster(r.Change.Origin).NonVoterSites
+	return slices.ContainsFunc(r.Cluster.ListKeyspaceIDs(), func(id topology.KeyspaceID) bool { return r.isNextSoleVoterUnknownIn(id, statuses) })
+}
+
+func (r *Record) isNextSoleVoterUnknownIn(keyspace topology.KeyspaceID, statuses Statuses) bool {
+	sites := summarizeKeyspace(r.Change.Origin, keyspace).NonVoterSites
 	if len(sites) == 0 || slices.ContainsFunc(slices.Concat(sites...), func(id topology.NodeID) bool { return r.isClusterUsedBy(statuses[id]) }) {
 		return false
 	}
-	for rangeID := range topology.RangeID(r.Cluster.RangeCount) {
+	for rangeID := range r.Cluster.IterateRanges(keyspace) {
 		if voters := r.Change.Target.GetVoters(rangeID); len(voters) == 1 && r.Change.Origin.GetNode(voters[0]) == nil &&
 			r.Cluster.GetNode(voters[0]) != nil && !slices.Equal(voters, r.Cluster.GetVoters(rangeID)) {
 			return true

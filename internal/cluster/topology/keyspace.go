@@ -2,6 +2,7 @@ package topology
 
 import (
 	"fmt"
+	"iter"
 	"regexp"
 	"slices"
 	"strings"
@@ -114,6 +115,35 @@ func (c *Cluster) GetRangeKeyspace(rangeID RangeID) KeyspaceID {
 func (c *Cluster) GetKeyspaceRanges(id KeyspaceID) (first, end RangeID) {
 	first = RangeID(int(id) * c.RangeCount)
 	return first, first + RangeID(c.RangeCount)
+}
+
+// ListKeyspaceIDs returns GlobalKeyspace and every regional keyspace.
+func (c *Cluster) ListKeyspaceIDs() (ids []KeyspaceID) {
+	for id := range c.CountKeyspaces() {
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+// IterateRanges yields the ranges of the keyspaces.
+func (c *Cluster) IterateRanges(ids ...KeyspaceID) iter.Seq[RangeID] {
+	return func(yield func(RangeID) bool) {
+		for _, id := range ids {
+			for rangeID, end := c.GetKeyspaceRanges(id); rangeID < end; rangeID++ {
+				if !yield(rangeID) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// DescribeRange returns "range N", with the name of a regional keyspace.
+func (c *Cluster) DescribeRange(rangeID RangeID) string {
+	if keyspace := c.GetKeyspace(c.GetRangeKeyspace(rangeID)); keyspace != nil {
+		return fmt.Sprintf("range %d of keyspace %s", rangeID, keyspace.Name)
+	}
+	return fmt.Sprintf("range %d", rangeID)
 }
 
 // GetGlobalRange returns the range of GlobalKeyspace that has the same slots as rangeID.

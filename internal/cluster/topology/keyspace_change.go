@@ -2,6 +2,7 @@ package topology
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 )
 
@@ -10,19 +11,44 @@ func (c *Cluster) HasSameKeyspaces(other *Cluster) bool {
 	return slices.EqualFunc(c.Keyspaces, other.Keyspaces, func(left, right Keyspace) bool { return left.Name == right.Name && left.Prefix == right.Prefix })
 }
 
+// ListChangedKeyspaces returns GlobalKeyspace, which stores the membership, and each keyspace whose sites, voters, forwarding or holders
+// differ in any of others. A change to those does not depend on the remaining keyspaces.
+func (c *Cluster) ListChangedKeyspaces(others ...*Cluster) []KeyspaceID {
+	ids := []KeyspaceID{GlobalKeyspace}
+	for id := KeyspaceID(1); id < c.CountKeyspaces(); id++ {
+		if slices.ContainsFunc(others, func(other *Cluster) bool { return !c.hasSamePlacement(other, id) }) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (c *Cluster) hasSamePlacement(other *Cluster, id KeyspaceID) bool {
+	own, compared := c.GetKeyspace(id), other.GetKeyspace(id)
+	return slices.Equal(own.Sites, compared.Sites) && slices.Equal(own.VoterSites, compared.VoterSites) && own.AllowsForwarding == compared.AllowsForwarding &&
+		!slices.ContainsFunc(own.Sites, func(site string) bool {
+			return !reflect.DeepEqual(c.HolderIntervals[site], other.HolderIntervals[site])
+		})
+}
+
+// ListLeavingNodes returns the nodes that stay members in target, and whose site leaves a keyspace.
+func (c *Cluster) ListLeavingNodes(target *Cluster) (leaving []NodeID) {
+	for _, node := range c.Nodes {
+		for index := range c.Keyspaces {
+			if c.Keyspaces[index].HasSite(node.Site) && !target.Keyspaces[index].HasSite(node.Site) && target.GetNode(node.ID) != nil {
+				leaving = appendMissing(leaving, []NodeID{node.ID})
+			}
+		}
+	}
+	return leaving
+}
+
 // ChangeKeyspace returns the placement in which a regional keyspace has other sites, voters or forwarding.
-func (c *Cluster) ChangeKeyspace(name string, sites, voterSites []string, allowsForwarding bool) (*Cluster, error) {
-	id, err := c.FindKeyspace(name)
-	if err != nil {
-		return nil, err
-	}
-	if id == GlobalKeyspace {
-		return nil, fmt.Errorf("every site has keyspace %q; change its voters with leasekv site", name)
-	}
+func (c *Cluster) ChangeKeyspace(id KeyspaceID, sites, voterSites []string, allowsForwarding bool) (*Cluster, error) {
 	d := c.newDraft()
 	keyspace := &d.keyspaces[id-1]
 	if limit := min(len(keyspace.VoterSites), minVoterSiteCount); len(voterSites) < limit {
-		return nil, fmt.Errorf("keyspace %q would have %d voter sites, expected at least %d", name, len(voterSites), limit)
+		return nil, fmt.Errorf("keyspace %q would have %d voter sites, expected at least %d", keyspace.Name, len(voterSites), limit)
 	}
 	keyspace.Sites, keyspace.VoterSites, keyspace.AllowsForwarding = slices.Clone(sites), slices.Clone(voterSites), allowsForwarding
 	return d.buildCluster()

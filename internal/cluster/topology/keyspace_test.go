@@ -60,7 +60,7 @@ func TestInvalidKeyspacesAreRefused(t *testing.T) {
 
 func TestKeyspaceChangeCopiesBeforeItSwitchesAndDrops(t *testing.T) {
 	c := buildRegionalCluster(t)
-	target := requireCluster(t)(c.ChangeKeyspace("india", []string{"s3", "s4", "s6"}, []string{"s3", "s4", "s6"}, false))
+	target := requireCluster(t)(c.ChangeKeyspace(1, []string{"s3", "s4", "s6"}, []string{"s3", "s4", "s6"}, false))
 	require.Equal(t, c.GetSiteNodes("s6"), c.ListGainingNodes(target))
 	for _, expected := range []struct {
 		step          Step

@@ -151,7 +151,7 @@ func (s *simulation) changeKeyspace(sites []string) {
 
 func (s *simulation) takeKeyspaceStep() {
 	if s.updateLossState(); s.findMembershipProblem() == "" {
-		target, err := s.cluster.ChangeKeyspace(keyspaceName, s.keyspaceTarget.Sites, s.keyspaceTarget.VoterSites, s.allowsForwarding)
+		target, err := s.cluster.ChangeKeyspace(1, s.keyspaceTarget.Sites, s.keyspaceTarget.VoterSites, s.allowsForwarding)
 		s.requireNoError(err)
 		next, _, err := s.cluster.GetNextStep(target)
 		if s.requireNoError(err); next == nil {

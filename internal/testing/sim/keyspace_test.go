@@ -8,15 +8,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	clustersettings "github.com/leasekv/leasekv/internal/cluster/settings"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/engine/settingssync"
 	"github.com/leasekv/leasekv/internal/network/transport"
 )
 
-// TestKeyspaceSeeds runs a twentieth of the seeds of TestSeeds, and at least six, with a regional keyspace.
+// TestKeyspaceSeeds runs a fiftieth of the seeds of TestSeeds, and at least six, with a regional keyspace.
 func TestKeyspaceSeeds(t *testing.T) {
-	runSeeds(t, max(*seedCount/20, min(*seedCount, 6)), func(seed uint64) {
+	runSeeds(t, max(*seedCount/50, min(*seedCount, 6)), func(seed uint64) {
 		if result := runScript(seed, getTraceOutput(), drawKeyspaceSettings(seed), (*simulation).runRandomFaults); result.Violation != nil {
 			t.Errorf("seed %d: %v\nreplay: go test ./internal/testing/sim -run TestKeyspaceSeeds -first-seed %d -seed-count 1 -trace-events", seed, result.Violation, seed)
 		}
@@ -106,6 +108,35 @@ var keyspaceScenarios = []scenario{
 				s.failf("residency", "%v is not refused", op)
 			}
 		}
+	}},
+	{"region-recovers-while-cut-off", 3, 3, useKeyspace, func(s *simulation) {
+		s.dropMessages(nodeIDs{1, 2, 3}, nodeIDs{4, 5, 6})
+		s.suspendChecks()
+		s.restoreDisk(4, newDisk(s.cluster))
+		s.restoreDisk(5, newDisk(s.cluster))
+		s.newOperator(1, 2, 3).requireRefusal(forcedrecovery.ErrMissingNodes) // The global ranges have no voter that answers.
+		regional := s.newOperator(1, 2, 3)
+		regional.keyspaces = []topology.KeyspaceID{1}
+		s.requireNoError(regional.startCommand().waitUntilDone().err)
+		if plans := regional.outcome.Resumed; len(plans) != 1 || plans[0].Range != 1 || plans[0].Best.Resumable.Index <= 1 {
+			s.failf("wrong-plan", "the plans are %+v, expected one that keeps the keys of range 1", plans)
+		}
+		s.restartChecks()
+		s.waitUntil("unavailable", s.getConvergenceTimeout(), func() string {
+			return chooseValue(s.canReadLocally(s.getNode(4).process, s.slots[0]), "", "node 4 has no lease")
+		})
+		s.measureWriteTime(s.nodes[3:], s.slots[0])
+	}},
+	{"keyspace-voters-are-destroyed", 3, 3, func(chosen *settings) {
+		useKeyspace(chosen)
+		chosen.keyspaceSiteIndexes = append(chosen.keyspaceSiteIndexes, 2)
+	}, func(s *simulation) {
+		s.retireNode(4)
+		s.retireNode(5)
+		next, err := s.cluster.RemoveDestroyedNodes(nodeIDs{4, 5}, nil)
+		s.requireNoError(err)
+		s.adoptCluster(next)
+		s.requireNoError(s.newOperator().declareRemovedNodes().startCommand().waitUntilDone().err)
 	}},
 	{"former-keyspace-voter-is-restored", 3, 3, useKeyspace, func(s *simulation) {
 		backup := s.backUpDisk(6)

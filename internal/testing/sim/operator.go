@@ -21,6 +21,7 @@ type operator struct {
 	*simulation
 	mode      forcedrecovery.Mode
 	keptNodes []topology.NodeID
+	keyspaces []topology.KeyspaceID // As in forcedrecovery.Coordinator.
 	// destroyedNodes are former members that --destroyed names by their IDs.
 	destroyedNodes []topology.NodeID
 	// assumesPoweredOff is --assume-powered-off. assumesCurrentFile passes --absent even with knownCluster.
@@ -151,7 +152,7 @@ func (o *operator) startCommand() *operator {
 	declared := *cluster
 	declared.DestroyedNodeIDs = o.destroyedNodes
 	coordinator := &forcedrecovery.Coordinator{
-		Nodes: o, Cluster: &declared, LeasePeriod: o.leasePeriod, Mode: o.mode, KeptNodes: o.keptNodes, DrawNonce: o.random.Uint64,
+		Nodes: o, Cluster: &declared, LeasePeriod: o.leasePeriod, Mode: o.mode, KeptNodes: o.keptNodes, Keyspaces: o.keyspaces, DrawNonce: o.random.Uint64,
 		AssumesPoweredOff: o.assumesPoweredOff, ReportProgress: func(forcedrecovery.Progress) {}, ReportPlans: o.reviewPlans,
 	}
 	if o.knownCluster == nil || o.assumesCurrentFile { // --absent needs the current configuration.
