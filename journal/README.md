@@ -100,6 +100,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [The load generator](load-generator.md)
 - [Emulated packets in flight](emulated-packets-in-flight.md)
 - [The peak](peak.md)
+- [300 million keys on separate machines](all-the-data.md)
 - [Runs on separate machines](multi-machine.md)
 - [Runs on one machine against the earlier versions](one-machine-runs.md)
 - [Runs up to 5fa2a26](earlier-runs.md)
