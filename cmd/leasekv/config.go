@@ -31,7 +31,7 @@ type configCommand struct {
 	} `cmd:"" help:"Show the cluster-wide settings."`
 	Set struct {
 		settingsChangeFlags
-		Assignments []string `arg:"" name:"key=value" sep:"none" help:"lease_period or a key of [visibility], such as visibility.mode=recent."`
+		Assignments []string `arg:"" name:"key=value" sep:"none" help:"lease_period, standby_delay, leader_sites or a key of [visibility], such as visibility.mode=recent."`
 	} `cmd:"" help:"Change settings at every node, without a restart."`
 }
 

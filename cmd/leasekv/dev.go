@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/cluster/settings"
 	"github.com/leasekv/leasekv/internal/dev/devcluster"
 )
 
@@ -19,6 +20,7 @@ const defaultBasePort = 7000
 type devCommand struct {
 	Topology          string        `placeholder:"world8|world40|FILE" help:"Sites and round-trip times (default: world8)."`
 	AsymmetrySeed     *int          `placeholder:"N" help:"Make a tenth of the site pairs, chosen by this seed, 10% slower in one direction and 10% faster in the other."`
+	LeaderSites       []string      `name:"leaders" placeholder:"SITE" help:"Voter sites that lead all ranges, as leasekv advise proposes (default: every voter site leads)."`
 	NodesPerSite      *int          `placeholder:"N" help:"Nodes at each site (default: 1)."`
 	RangeCount        *int          `name:"ranges" placeholder:"N" help:"Number of ranges, a power of two (default: 512)."`
 	DataDirectory     string        `name:"data-dir" placeholder:"DIR" help:"Directory to create or reuse (default: a temporary one, deleted on exit)."`
@@ -52,6 +54,9 @@ func (c *devCommand) Run(ctx context.Context, output io.Writer) error {
 		copyPositive("--ranges", c.RangeCount, &options.RangeCount),
 	); err != nil {
 		return err
+	}
+	if len(c.LeaderSites) > 0 {
+		options.Settings = append(options.Settings, settings.FormatLeaderSitesAssignment(c.LeaderSites))
 	}
 	if c.BasePort != nil {
 		options.BasePort = *c.BasePort

@@ -26,6 +26,7 @@ type initCommand struct {
 	NodesPerSite  *int               `xor:"count" placeholder:"N" help:"With a topology, the nodes at each site (default: 1)."`
 	HostPattern   string             `name:"host" xor:"host" placeholder:"PATTERN" help:"With a topology, the host of each node, such as {node}.example.com (default: 127.0.0.1)."`
 	VoterSites    []string           `name:"voters" placeholder:"SITE" help:"Voter sites (default: those of the topology, or five spread over the regions)."`
+	LeaderSites   []string           `name:"leaders" placeholder:"SITE" help:"Voter sites that lead all ranges, as leasekv advise proposes (default: every voter site leads)."`
 	StandbySites  []string           `name:"standbys" xor:"standbys" placeholder:"SITE" help:"Sites that replace silent voter sites (default: one fewer than the voters, spread over the regions)."`
 	HasNoStandbys bool               `name:"no-standbys" xor:"standbys" help:"Move no voter role without an operator."`
 	RangeCount    int                `name:"ranges" default:"512" help:"Number of ranges, a power of two. It cannot be changed later."`
@@ -116,6 +117,7 @@ func (c *initCommand) buildFile() (*config.File, error) {
 	hasDefaultStandbys := len(c.StandbySites) == 0 && !c.HasNoStandbys
 	file := config.NewFile()
 	file.Visibility.UrgentKeys = []string{config.FreezeKeyPattern}
+	file.LeaderSites = c.LeaderSites
 	file.ClusterClientPortOffset = config.StandardClusterClientPortOffset
 	file.CopiesPerSite, file.SeparatesCopyHosts = layout.chooseCopyCount(), true
 	file.DeploymentID, file.BootstrapBefore = config.GenerateDeploymentID(), config.NewBootstrapDeadline(time.Now())

@@ -119,7 +119,7 @@ func (m *settingsManager) adoptSettings(next *settings.Settings) {
 }
 
 func (m *settingsManager) getDefaultSettings() settings.Defaults {
-	defaults := settings.Defaults{LeasePeriod: m.config.LeasePeriod, StandbyDelay: m.config.StandbyDelay, Visibility: m.config.Visibility}
+	defaults := settings.Defaults{LeasePeriod: m.config.LeasePeriod, StandbyDelay: m.config.StandbyDelay, Visibility: m.config.Visibility, LeaderSites: m.config.LeaderSites}
 	if m.credentials != nil {
 		defaults.Users = m.credentials.GetUsers().GetEntries()
 	}

@@ -80,6 +80,9 @@ func (m *settingsManager) prepareChange(ctx context.Context, change settings.Cha
 	}
 	current := m.getSettings()
 	next, err := current.ApplyChange(settings.Change{Assignments: change.Assignments}, m.getDefaultSettings(), time.Now())
+	if err == nil && next.LeaderSites != current.LeaderSites {
+		err = m.node.GetCluster().CheckLeaderSites(*next.LeaderSites)
+	}
 	if err != nil || next.LeasePeriods.Current == current.LeasePeriods.Current ||
 		next.LeasePeriods.Current >= current.GetLeasePeriods(m.config.LeasePeriod).Current {
 		return err

@@ -72,7 +72,8 @@ func (s *server) startShards() (err error) {
 	shards := new(shardSet)
 	shards.engines, err = replica.NewEngineSet(replica.Options{
 		NodeID: s.self.ID, Cluster: cluster, LeasePeriod: settings.LeasePeriod, Visibility: replica.NewVisibilityPolicy(settings.Visibility), Settings: s.settings.getSettings(),
-		HasNoUsers: s.credentials == nil, AreSettingsUnverified: s.settings.isUnverified, ReportSettingsVerified: s.settings.markSettingsVerified,
+		LeaderSites: settings.LeaderSites,
+		HasNoUsers:  s.credentials == nil, AreSettingsUnverified: s.settings.isUnverified, ReportSettingsVerified: s.settings.markSettingsVerified,
 		MemoryBytes: s.capacity.limits.GetScalableMemoryBytes(), CheckpointInterval: checkpointInterval, DigestInterval: digestPeriod / time.Duration(leaderRangeCount),
 		SiteAsymmetries: settings.Clock.SiteAsymmetries, HasDelayedReads: s.readDelay.hasDelayedReads,
 		Clock: s.clock, Random: rand.New(rand.NewChaCha8(seed)), Logger: s.logger,

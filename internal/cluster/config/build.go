@@ -46,6 +46,7 @@ func (f *File) Build() (*Config, error) {
 			ChronyAllowLocal: f.Clock.ChronyAllowLocal,
 			SiteAsymmetries:  check.parseAsymmetries(f),
 		},
+		LeaderSites:             check.parseLeaderSites(f),
 		ShardCount:              f.ShardCount,
 		Visibility:              f.Visibility,
 		ClusterClientPortOffset: f.ClusterClientPortOffset,
@@ -65,6 +66,9 @@ func (f *File) Build() (*Config, error) {
 	built.listenAddresses = check.parseAddresses(f.Nodes, f.ClusterClientPortOffset)
 	var err error
 	built.Cluster, err = f.buildCluster()
+	if err == nil && f.Membership == nil { // A later membership may have taken the voter role from a leader site.
+		err = built.Cluster.CheckLeaderSites(built.LeaderSites)
+	}
 	if err := errors.Join(append(check.errors, err)...); err != nil {
 		return nil, err
 	}
@@ -96,6 +100,22 @@ func ParseStandbyDelayAssignment(assignment string) (time.Duration, error) {
 	check := validator{errors: []error{file.ApplySettings([]string{assignment})}}
 	delay := check.parseStandbyDelay(&file)
 	return delay, errors.Join(check.errors...)
+}
+
+// ParseLeaderSitesAssignment returns the value of an assignment to leader_sites, which is never nil.
+func ParseLeaderSitesAssignment(assignment string) ([]string, error) {
+	var file File
+	check := validator{errors: []error{file.ApplySettings([]string{assignment})}}
+	sites := append([]string{}, check.parseLeaderSites(&file)...)
+	return sites, errors.Join(check.errors...)
+}
+
+// parseLeaderSites sorts the names, so that equal sets have equal digests.
+func (v *validator) parseLeaderSites(f *File) []string {
+	if slices.Contains(f.LeaderSites, "") {
+		v.rejectValue("an element of leader_sites", "", "the name of a voter site")
+	}
+	return slices.Compact(slices.Sorted(slices.Values(f.LeaderSites)))
 }
 
 func (v *validator) parseStandbyDelay(f *File) time.Duration {

@@ -51,6 +51,7 @@ type Config struct {
 	LeasePeriod time.Duration
 	// StandbyDelay is zero if the file has no standby_delay.
 	StandbyDelay time.Duration
+	LeaderSites  []string
 	ShardCount   int   // Zero leaves the choice to bootstrap.
 	MemoryLimit  int64 // Bytes per node.
 	// ChangeHistoryLimit bounds the bytes of a node's files for readers of the change stream.
@@ -136,6 +137,9 @@ func (c *Config) GetDigest() string {
 	}
 	if len(c.Visibility.UrgentKeys) > 0 {
 		encoded = fmt.Appendf(encoded, " %q", c.Visibility.UrgentKeys)
+	}
+	if len(c.LeaderSites) > 0 {
+		encoded = fmt.Appendf(encoded, " leaders %q", c.LeaderSites)
 	}
 	digest := sha256.Sum256(encoded)
 	return hex.EncodeToString(digest[:8])

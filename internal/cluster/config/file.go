@@ -29,6 +29,7 @@ type File struct {
 	SeparatesCopyHosts      bool               `toml:"separate_copy_hosts,omitempty" comment:"The copies of a range in a site start on different hosts. Fixed when the cluster is created."`
 	LeasePeriod             string             `toml:"lease_period" comment:"After a failure, writes resume within this period plus the clock bound."`
 	StandbyDelay            string             `toml:"standby_delay,omitempty" comment:"A standby replaces a voter site that is silent for this long."`
+	LeaderSites             []string           `toml:"leader_sites,omitempty" comment:"Voter sites that lead all ranges while they are healthy. leasekv advise proposes them."`
 	MemoryLimit             string             `toml:"memory_limit" comment:"Memory per node."`
 	ChangeHistoryLimit      string             `toml:"change_history_limit,omitempty"`
 	LeaseTransport          string             `toml:"lease_transport"`

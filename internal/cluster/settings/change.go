@@ -32,7 +32,7 @@ var ErrOtherUsersFile = errors.New("this node's users.toml differs from the most
 // exampleValues has each key that Change.Assignments can name.
 var exampleValues = map[string]string{
 	leasePeriodKey: "3s", "visibility.mode": "recent", "visibility.unscheduled_keys": `["*:freeze"]`, "visibility.lead_covers_expiry": "true",
-	urgentKeysKey: `["*:freeze"]`, standbyDelayKey: "10m",
+	urgentKeysKey: `["*:freeze"]`, standbyDelayKey: "10m", LeaderSitesKey: `["london","singapore"]`,
 }
 
 // Change is a request to change the settings.
@@ -140,6 +140,9 @@ func (s *Settings) applyAssignment(assignment string, change Change, defaults De
 	if key == standbyDelayKey {
 		return s.applyStandbyDelay(assignment, change)
 	}
+	if key == LeaderSitesKey {
+		return s.applyLeaderSites(assignment, change)
+	}
 	periods := s.GetLeasePeriods(defaults.LeasePeriod)
 	period, visibility, err := config.ApplySharedSetting(assignment, periods.Current, s.getVisibility(defaults))
 	if err != nil {
@@ -164,6 +167,18 @@ func (s *Settings) applyStandbyDelay(assignment string, change Change) (err erro
 		return err
 	}
 	return s.recordChange(standbyDelayKey, change)
+}
+
+func (s *Settings) applyLeaderSites(assignment string, change Change) error {
+	if !s.ClusterVersion.SupportsLeaderSites() {
+		return s.newVersionError(LeaderSitesKey)
+	}
+	sites, err := config.ParseLeaderSitesAssignment(assignment)
+	if err != nil {
+		return fmt.Errorf("%w\nan example is '%s=%s'", err, LeaderSitesKey, exampleValues[LeaderSitesKey])
+	}
+	s.LeaderSites = &sites
+	return s.recordChange(LeaderSitesKey, change)
 }
 
 func (s *Settings) newVersionError(key string) error {

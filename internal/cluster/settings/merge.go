@@ -12,7 +12,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/security"
 )
 
-// The keys of Settings.ChangedAt are leasePeriodKey, standbyDelayKey, visibilityKey, and userKeyPrefix with a user's name.
+// The keys of Settings.ChangedAt are leasePeriodKey, standbyDelayKey, LeaderSitesKey, visibilityKey, and userKeyPrefix with a user's name.
 const (
 	visibilityKey = "visibility"
 	userKeyPrefix = "user "
@@ -50,6 +50,8 @@ func (s *Settings) keepLaterChanges(own *Settings) (isChanged bool) {
 			s.LeasePeriods.Current = cmp.Or(own.LeasePeriods.Current, s.LeasePeriods.Current)
 		case standbyDelayKey:
 			s.StandbyDelay = own.StandbyDelay
+		case LeaderSitesKey:
+			s.LeaderSites = own.LeaderSites
 		case visibilityKey:
 			s.Visibility = own.Visibility
 		default:

@@ -23,6 +23,7 @@ type Settings struct {
 	LeasePeriods   LeasePeriods            `json:"lease_periods,omitzero"`
 	StandbyDelay   time.Duration           `json:"standby_delay,omitempty"`
 	Visibility     *config.Visibility      `json:"visibility,omitempty"`
+	LeaderSites    *[]string               `json:"leader_sites,omitempty"`
 	Users          []security.UserEntry    `json:"users,omitempty"`
 	// RequestIDs identifies the latest changes, so that a request whose outcome is unknown can be repeated.
 	RequestIDs []string `json:"request_ids,omitempty"`
@@ -52,6 +53,14 @@ func (s *Settings) GetStandbyDelay(fileDelay time.Duration) time.Duration {
 	return cmp.Or(s.StandbyDelay, fileDelay, config.DefaultStandbyDelay)
 }
 
+// GetLeaderSites takes the leader_sites of the node's file.
+func (s *Settings) GetLeaderSites(fileSites []string) []string {
+	if s.LeaderSites == nil {
+		return fileSites
+	}
+	return *s.LeaderSites
+}
+
 // Merge returns s itself unless received is newer. A rollback or a change without a quorum can make a newer version
 // that lacks something of s. The result then keeps what must not decrease or was changed later, and is newer than both.
 func (s *Settings) Merge(received *Settings) *Settings {
@@ -64,11 +73,13 @@ func (s *Settings) Merge(received *Settings) *Settings {
 	merged.LeasePeriods.Max = max(merged.LeasePeriods.Max, s.LeasePeriods.Max)
 	merged.Visibility = cmp.Or(received.Visibility, s.Visibility)
 	merged.StandbyDelay = cmp.Or(received.StandbyDelay, s.StandbyDelay)
+	merged.LeaderSites = cmp.Or(received.LeaderSites, s.LeaderSites)
 	if received.Users == nil {
 		merged.Users = s.Users
 	}
 	if !merged.keepLaterChanges(s) && merged.ClusterVersion == received.ClusterVersion && merged.LeasePeriods == received.LeasePeriods &&
-		merged.Visibility == received.Visibility && merged.StandbyDelay == received.StandbyDelay && len(merged.Users) == len(received.Users) {
+		merged.Visibility == received.Visibility && merged.StandbyDelay == received.StandbyDelay && merged.LeaderSites == received.LeaderSites &&
+		len(merged.Users) == len(received.Users) {
 		return received
 	}
 	merged.Timestamp += 1 + uint64(merged.LeasePeriods.Max.Milliseconds()) // Of two such results, the higher Max wins.

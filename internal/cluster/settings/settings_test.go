@@ -121,6 +121,24 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
+func TestEmptyLeaderSitesOverrideTheFile(t *testing.T) {
+	change, fileSites := Change{Assignments: []string{`leader_sites=["b","a","b"]`}}, []string{"c"}
+	_, err := new(Settings).ApplyChange(change, testDefaults, time.Now())
+	require.ErrorContains(t, err, "run leasekv upgrade finish")
+	initial := &Settings{ClusterVersion: topology.ClusterVersion9}
+	require.Equal(t, fileSites, initial.GetLeaderSites(fileSites))
+	changed := applyChange(t, initial, change)
+	require.Equal(t, []string{"a", "b"}, changed.GetLeaderSites(fileSites))
+	cleared, err := Decode(applyChange(t, changed, Change{Assignments: []string{"leader_sites=[]"}}).Encode())
+	require.NoError(t, err)
+	require.Empty(t, changed.Merge(cleared).GetLeaderSites(fileSites))
+	require.Equal(t, []string{"a", "b"}, changed.Merge(&Settings{Timestamp: cleared.Timestamp}).GetLeaderSites(fileSites))
+	for _, value := range []string{"a", `[""]`, "[1]"} {
+		_, err = initial.ApplyChange(Change{Assignments: []string{"leader_sites=" + value}}, testDefaults, time.Now())
+		require.ErrorContains(t, err, "an example is", value)
+	}
+}
+
 func TestUrgentKeysNeedClusterVersion9(t *testing.T) {
 	require.Equal(t, []string{}, new(Settings).BuildView(testDefaults).Values[urgentKeysKey])
 	change := Change{Assignments: []string{`visibility.urgent_keys=["*:freeze"]`}}

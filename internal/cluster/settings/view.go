@@ -13,6 +13,8 @@ const (
 	leasePeriodKey  = "lease_period"
 	standbyDelayKey = "standby_delay"
 	urgentKeysKey   = "visibility.urgent_keys"
+	// LeaderSitesKey names the leader sites in Values.
+	LeaderSitesKey = "leader_sites"
 	// UsersKey names the users in status.Settings.SettingDigests.
 	UsersKey = "users"
 )
@@ -21,6 +23,7 @@ const (
 type Defaults struct {
 	LeasePeriod  time.Duration
 	StandbyDelay time.Duration
+	LeaderSites  []string
 	Visibility   config.Visibility
 	Users        []security.UserEntry // Those in force, or nil without TLS.
 }
@@ -41,6 +44,7 @@ func (s *Settings) BuildView(defaults Defaults) View {
 	values := s.GetValues(defaults)
 	values[urgentKeysKey] = append([]string{}, s.getVisibility(defaults).UrgentKeys...)
 	values[standbyDelayKey] = s.GetStandbyDelay(defaults.StandbyDelay).String()
+	values[LeaderSitesKey] = append([]string{}, s.GetLeaderSites(defaults.LeaderSites)...)
 	return View{values, s.GetLeasePeriods(defaults.LeasePeriod).Max.String(), security.SummarizeUsers(defaults.Users)}
 }
 
@@ -54,6 +58,9 @@ func (s *Settings) GetValues(defaults Defaults) Values {
 	if len(visibility.UrgentKeys) > 0 { // Otherwise the digest of the values equals that of release b1d367f.
 		values[urgentKeysKey] = visibility.UrgentKeys
 	}
+	if sites := s.GetLeaderSites(defaults.LeaderSites); len(sites) > 0 {
+		values[LeaderSitesKey] = sites
+	}
 	if delay := s.GetStandbyDelay(defaults.StandbyDelay); delay != config.DefaultStandbyDelay {
 		values[standbyDelayKey] = delay.String()
 	}
@@ -65,6 +72,11 @@ func (s *Settings) getVisibility(defaults Defaults) config.Visibility {
 		return defaults.Visibility
 	}
 	return *s.Visibility
+}
+
+// FormatLeaderSitesAssignment returns the element of Change.Assignments that sets leader_sites.
+func FormatLeaderSitesAssignment(sites []string) string {
+	return LeaderSitesKey + "=" + FormatValue(append([]string{}, sites...))
 }
 
 // FormatValue returns an element of Values in the form that an assignment takes.

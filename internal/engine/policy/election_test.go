@@ -158,6 +158,26 @@ func TestRanksSpreadLeadersAndSuccessors(t *testing.T) {
 	require.Len(t, pairs, voterCount*(voterCount-1))
 }
 
+func TestPreferredRanksSpreadLeadersInEachShard(t *testing.T) {
+	isPreferred := []bool{false, true, false, false, true}
+	for _, shardCount := range []int{1, 2, 3, 4} {
+		pairCounts := map[[3]int]int{} // By shard, leader and successor.
+		for rangeID := range 12 * shardCount {
+			var ranks []int
+			for index := range isPreferred {
+				ranks = append(ranks, GetPreferredRank(rangeID, shardCount, index, isPreferred))
+			}
+			require.ElementsMatch(t, []int{0, 1, 2, 3, 4}, ranks)
+			require.ElementsMatch(t, []int{0, 4}, []int{ranks[1], ranks[4]})
+			pairCounts[[3]int{rangeID % shardCount, slices.Index(ranks, 0), slices.Index(ranks, 1)}]++
+		}
+		require.Len(t, pairCounts, 6*shardCount)
+		for pair, count := range pairCounts {
+			require.Equal(t, 2, count, pair)
+		}
+	}
+}
+
 func TestElectionWindowGrowsSlowlyAndShrinksQuickly(t *testing.T) {
 	var window ElectionWindow
 	runTicks := func(tickCount int, hasBacklog bool) (size int) {

@@ -29,6 +29,33 @@ func GetRank(rangeID, voterIndex, voterCount int) int {
 	return 1 + (offset+rangeID/voterCount)%(voterCount-1)
 }
 
+// GetPreferredRank is GetRank for voters of which isPreferred selects some. The first ranks then spread evenly over those,
+// also within each of shardCount shards. Their successors are the voters that are not selected, so a failure adds no
+// range to a site that already leads many, and a second failure in its region delays no election.
+func GetPreferredRank(rangeID, shardCount, voterIndex int, isPreferred []bool) int {
+	preferredCount, groupIndex := 0, 0
+	for index := range isPreferred {
+		if isPreferred[index] {
+			preferredCount++
+		}
+		if index < voterIndex && isPreferred[index] == isPreferred[voterIndex] {
+			groupIndex++
+		}
+	}
+	otherCount := len(isPreferred) - preferredCount
+	if preferredCount == 0 || otherCount == 0 || voterIndex < 0 {
+		return GetRank(rangeID, voterIndex, len(isPreferred))
+	}
+	indexInShard, shardIndex := rangeID/shardCount, rangeID%shardCount
+	if !isPreferred[voterIndex] {
+		return 1 + GetRank(indexInShard/preferredCount+shardIndex, groupIndex, otherCount)
+	}
+	if rank := GetRank(indexInShard+shardIndex, groupIndex, preferredCount); rank > 0 {
+		return otherCount + rank
+	}
+	return 0
+}
+
 // Voter is what one voter of a range knows of another, or of itself.
 type Voter struct {
 	Precedence

@@ -33,6 +33,7 @@ type LeadInputs struct {
 	// CoversExpiry adds the time until a failed holder's grants have expired.
 	CoversExpiry     bool
 	IsFailoverRecent bool
+	IsAtLeaderSite   bool
 }
 
 // GetBatchingDelay returns the time for which an intent, its acknowledgement and its release may wait for a flush.
@@ -56,9 +57,7 @@ func (s *VisibilityScheduler) GetNextBatchTime() clock.Instant { return s.nextBa
 // UpdateLead sets the lead to the highest that a holder has measured. Until most have, and just after a voter has failed,
 // it is at least that of a release by the leader alone.
 func (s *VisibilityScheduler) UpdateLead(reports LeadReports, inputs LeadInputs, timing Timing) {
-	// If the voters disagree on a postponement, reads need the last promise too. That is the leader's, which arrives up to
-	// one and a half round trips after the proposal. The minimum keeps that wait to a sixth of a round trip.
-	lead, batchingDelay := max(inputs.MaxHolderRoundTrip*4/3, reports.maxLead), GetBatchingDelay(inputs.FlushInterval)
+	lead, batchingDelay := max(GetMargins(inputs.IsAtLeaderSite).GetMinLead(inputs.MaxHolderRoundTrip), reports.maxLead), GetBatchingDelay(inputs.FlushInterval)
 	if inputs.CoversExpiry && reports.holderCount > 0 {
 		lead = max(lead, inputs.MaxVoterRoundTrip+reports.maxGrantDuration+inputs.MaxHolderRoundTrip/2+batchingDelay)
 	}

@@ -40,8 +40,7 @@ func (v *voter) getCandidateHealth() health {
 }
 
 func (v *voter) getPrecedence(id topology.NodeID, reported health) policy.Precedence {
-	rank := policy.GetRank(int(v.replica.id), slices.Index(v.appliedVoters, id), len(v.appliedVoters))
-	return policy.Precedence{Health: uint8(reported), Rank: rank}
+	return policy.Precedence{Health: uint8(reported), Rank: v.getRank(id)}
 }
 
 func (v *voter) hasUsableMajority() bool {

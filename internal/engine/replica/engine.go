@@ -77,7 +77,8 @@ type Options struct {
 	Cluster     *topology.Cluster
 	LeasePeriod time.Duration
 	Visibility  VisibilityPolicy
-	// Settings are the stored ones, or nil. They take precedence over LeasePeriod and Visibility.
+	LeaderSites []string
+	// Settings are the stored ones, or nil. They take precedence over LeasePeriod, Visibility and LeaderSites.
 	Settings *settings.Settings
 	// AreSettingsUnverified means that Settings were stored after a loss of earlier ones, and before a call of ReportSettingsVerified.
 	AreSettingsUnverified bool

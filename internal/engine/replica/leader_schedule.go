@@ -60,7 +60,7 @@ func (e *Engine) updateLead() {
 	e.scheduler.visibility.UpdateLead(reports, policy.LeadInputs{
 		MaxHolderRoundTrip: e.grants.maxHolderRoundTrip, MaxVoterRoundTrip: e.leases.maxRoundTrip, FlushInterval: e.flushInterval,
 		OverloadMargin: e.getOverloadLeadMargin(), MaxAnswerableLead: maxAnswerableLead,
-		CoversExpiry: e.visibility.Load().LeadCoversExpiry, IsFailoverRecent: e.isFailoverRecent(),
+		CoversExpiry: e.visibility.Load().LeadCoversExpiry, IsFailoverRecent: e.isFailoverRecent(), IsAtLeaderSite: e.self.isAtLeaderSite,
 	}, e.timing)
 }
 

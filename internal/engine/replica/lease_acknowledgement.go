@@ -74,7 +74,7 @@ func (e *Engine) writeAcknowledgement() {
 	for index := range r.voterSubscriptions {
 		p := r.voterSubscriptions[index].peer
 		p.holderStream.state.Records = append(p.holderStream.state.Records, record...)
-		arrivalAt := e.getRequiredArrivalTime(e.leases.acknowledger.pendingSchedule, acknowledgementShare, p.maxHolderRoundTrip)
+		arrivalAt := e.getRequiredArrivalTime(e.leases.acknowledger.pendingSchedule, r.getMargins().AcknowledgementShare, p.maxHolderRoundTrip)
 		// The farthest holders determine the lead, so they do not wait for the flush interval. The leader's release is needed last.
 		if e.leases.acknowledger.pendingSchedule.VisibleAt != 0 && r.voter == nil && p != r.leaderHint && e.clock.now.Add(p.roundTrip.GetEstimate()/2+e.flushInterval) > arrivalAt {
 			e.allowEarlyFlush()

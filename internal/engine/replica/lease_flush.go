@@ -9,17 +9,9 @@ import (
 
 // Most of a node's CPU goes to messages, whatever their size. A scheduled write leaves most of its messages more time
 // than they need, so they wait for the next renewal or for their deadline, and share a message with many others.
-//
-// No write is released everywhere sooner than the longest round trip from its leader to a holder, so deadlines are
-// shares of that. Shares of the lead would feed back into it, since the holders measure it.
-const (
-	// acknowledgementShare is when an acknowledgement must reach a voter, which has the release to send yet.
-	acknowledgementShare = 0.83
-	// deliveryShare is when the entry must reach a holder.
-	deliveryShare = 1.0
-	// releaseShare is when a watermark must. Those of a majority reach the farthest holder no sooner.
-	releaseShare = 1.3
-)
+
+// deliveryShare is when the entry must reach a holder, in the unit of policy.Margins, which has the other deadlines.
+const deliveryShare = 1.0
 
 // getRequiredArrivalTime returns the local time that is share of maxRoundTrip after the proposal, or now if that is unknown.
 func (e *Engine) getRequiredArrivalTime(s rangelog.Schedule, share float64, maxRoundTrip time.Duration) clock.Instant {

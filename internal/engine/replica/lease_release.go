@@ -106,7 +106,7 @@ func (v *voter) announceRelease() {
 	if first.VisibleAt != 0 && r.leaderHint != nil && e.clock.wall.IsBounded() {
 		r.leaderHint.releaseDelay.AddSample(first.GetProposalTime(), time.Duration(e.clock.wall.Latest-first.GetProposalTime()))
 	}
-	arrivalAt := e.getRequiredArrivalTime(first, releaseShare, e.grants.maxHolderRoundTrip)
+	arrivalAt := e.getRequiredArrivalTime(first, r.getMargins().ReleaseShare, e.grants.maxHolderRoundTrip)
 	for index := range r.subscribers {
 		if holder := &r.subscribers[index]; holder.flags&message.IsVoterFlag != 0 {
 			e.requireArrival(&holder.stream.flushDueAt, 0, 0) // One that lacks an acknowledgement postpones until it has this.

@@ -25,8 +25,9 @@ const (
 
 // peer is what this node knows of another node, or of itself: a voter is its own holder through the same streams.
 type peer struct {
-	id     topology.NodeID
-	outbox [transport.ChannelCount][]byte
+	id             topology.NodeID
+	outbox         [transport.ChannelCount][]byte
+	isAtLeaderSite bool // Caches Engine.isAtLeaderSite.
 
 	// The peer as a voter, or as a target of forwarded commands.
 	holderStream         *holderStream
@@ -79,7 +80,7 @@ type peer struct {
 func (e *Engine) getPeer(id topology.NodeID) *peer {
 	p := e.peers[id]
 	if p == nil {
-		p = &peer{id: id}
+		p = &peer{id: id, isAtLeaderSite: e.isAtLeaderSite(id)}
 		e.peers[id] = p
 		e.peerList = append(e.peerList, p)
 	}

@@ -23,6 +23,7 @@ func (e *Engine) SetSettings(received *settings.Settings) {
 	e.options.Host.SaveSettings(merged)
 	e.readClock()
 	e.applySettings(merged)
+	e.applyLeaderSites()
 	e.grants.grantor.RaiseMaxAge(e.clock.now, e.maxTiming.Period)
 	for _, r := range e.replicaList {
 		r.promiser.RaiseStartHorizon(e.startedAt, lease.GetHorizon(e.maxTiming.Period), &e.clock.reading, e.clock.wall)

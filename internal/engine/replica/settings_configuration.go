@@ -21,6 +21,7 @@ func (e *Engine) SetCluster(cluster *topology.Cluster) {
 	e.selectKeyspace(cluster)
 	e.options.Host.SaveCluster(cluster)
 	e.applyPlacement()
+	e.applyLeaderSites()
 }
 
 // unknownNode is the last node that has proved the configuration to be old, and when it did.

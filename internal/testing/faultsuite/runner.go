@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasekv/leasekv/internal/base/retry"
-	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/dev/devcluster"
 	"github.com/leasekv/leasekv/internal/dev/history"
 	"github.com/leasekv/leasekv/internal/dev/wan"
@@ -47,6 +47,7 @@ type runner struct {
 	load             workload.Options
 	scratchDirectory string
 	voterSites       []string
+	leaderSites      []string // Those of cluster.toml.
 	nonVoterSites    []string
 	samples          *sampleLog
 
@@ -61,6 +62,11 @@ func newRunner(cluster *devcluster.Manifest, options Options, scratchDirectory s
 	if err != nil {
 		return nil, err
 	}
+	file, err := config.ReadFile(cluster.GetConfigPath())
+	if err != nil {
+		return nil, err
+	}
+	r.leaderSites = file.LeaderSites
 	r.load, err = newLoadOptions(cluster, options)
 	if err != nil {
 		return nil, err
@@ -204,36 +210,6 @@ func (r *runner) expectReaction(ctx context.Context, check action) {
 	if err := retry.WaitUntil(ctx, func() error { return check(ctx) }); err != nil {
 		r.addProblem("%s: %v", r.windows[len(r.windows)-1].name, err)
 	}
-}
-
-// waitUntilBalanced waits until each voter site leads its share of the ranges. Otherwise the next fault could hit a
-// site without leaders, which would be an easier test.
-func (r *runner) waitUntilBalanced(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, balanceTimeout)
-	defer cancel()
-	minLeaderCount := r.cluster.RangeCount / len(r.voterSites) * 9 / 10
-	return retry.WaitUntil(ctx, func() error {
-		for _, site := range r.load.Sites {
-			if !site.Nodes[0].IsVoter {
-				continue
-			}
-			leaderCount := 0
-			for _, node := range site.Nodes {
-				document, err := r.load.GetStatus(ctx, node)
-				if err != nil {
-					return err
-				}
-				if len(document.Keyspaces) > 0 {
-					document.LeaderRangeCount = document.Keyspaces[topology.GlobalKeyspace].LeaderRangeCount
-				}
-				leaderCount += document.LeaderRangeCount
-			}
-			if leaderCount < minLeaderCount {
-				return fmt.Errorf("site %s leads %d ranges, expected at least %d", site.Name, leaderCount, minLeaderCount)
-			}
-		}
-		return nil
-	})
 }
 
 func (r *runner) addOutage(value outage) {

@@ -15,6 +15,9 @@ var mutations = []mutation{
 	{"r1-cover-survives-new-stream", "engine/replica/placement.go", "if l.IsCovering {\n", "if false {\n"},
 	{"r1-intent-without-cover", "engine/replica/lease_intent.go", "l == nil || !l.IsCovering {", "l == nil {"},
 
+	{"leader-sites-change-unnoticed", "engine/replica/leader_sites.go", "if isChanged &&", "if false &&"},
+	{"leader-sites-without-standby", "cluster/topology/leader_sites.go", "|| slices.Contains(leaderSites, c.FindSite(node.Site).ReplacedSite)", ""},
+
 	{"space-not-reported", "engine/replica/health_space.go", "own.isLimited {", "false {"},
 
 	{"exclusion-keeps-all-grants", "engine/replica/lease_grant.go", "s.exclusion.WithholdsGrants ||", ""},

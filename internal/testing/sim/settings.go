@@ -20,6 +20,7 @@ type settings struct {
 
 	leasePeriod        time.Duration
 	visibility         replica.VisibilityPolicy
+	leaderSites        []string
 	memoryBytes        int64
 	maxBatchBytes      int // Zero selects the default of the engine.
 	checkpointInterval time.Duration

@@ -58,6 +58,7 @@ func getTimingSettings(network *wan.Topology) settings {
 	chosen := getScenarioSettings(5, len(sites)-5)
 	chosen.rangeCount, chosen.visibility.Mode, chosen.checkpointInterval = timingRangeCount, replica.ScheduleAll, 2*time.Second
 	chosen.clockBound, chosen.diskLatency, chosen.jitter = time.Millisecond, 2*time.Millisecond, time.Millisecond
+	chosen.leaderSites = getSimulatedSiteNames(sites, strings.Split(*timingLeaderSites, ","))
 	chosen.getLatency = func(from, to int) time.Duration { return network.GetRoundTrip(sites[from].Name, sites[to].Name) / 2 }
 	return chosen
 }
