@@ -93,6 +93,8 @@ var pausedWriteScenarios = []scenario{
 	{"paused-write-meets-late-clock", 3, 1, useNeighborsAndScheduledWrites, pausedForward{silenceDuration: 100 * time.Millisecond, holderOffset: -6 * time.Second}.runScript},
 	{"paused-write-first-samples-late-clock", 3, 1, useNeighborsAndScheduledWrites,
 		pausedForward{silenceDuration: 100 * time.Millisecond, requestDelay: 5 * time.Second, holderOffset: -6 * time.Second}.runScript},
+	{"paused-write-first-samples-stepped-clock", 3, 1, useNeighborsAndScheduledWrites,
+		pausedForward{silenceDuration: 100 * time.Millisecond, requestDelay: 5 * time.Second, holderStep: -6 * time.Second}.runScript},
 	{"paused-origin-has-paused-neighbors", 3, 1, useNeighborsAndScheduledWrites,
 		pausedForward{silenceDuration: 150 * time.Millisecond, requestDelay: 5 * time.Second, pausesNeighbors: true}.runScript},
 	{"paused-leader-has-paused-neighbor", 1, 2, func(chosen *settings) {
@@ -169,6 +171,7 @@ type pausedForward struct {
 	silenceDuration time.Duration // For how long after the resume only the holder reaches the forwarder.
 	requestDelay    time.Duration // Of the forwarder's first request for the holder's clock.
 	holderOffset    time.Duration // The error of the holder's wall clock.
+	holderStep      time.Duration // Like holderOffset, but without a restart, after which the holder would suspect a pause.
 	pausesNeighbors bool          // The site's other nodes, except the holder, are paused too, and reach the forwarder.
 }
 
@@ -178,6 +181,10 @@ func (c pausedForward) runScript(s *simulation) {
 		s.hasWrongClocks = true
 		s.restartWithSourceError(holder, c.holderOffset)
 		s.waitUntilServing()
+	}
+	if c.holderStep != 0 {
+		s.hasWrongClocks = true
+		s.getNode(holder).sourceError.offset += c.holderStep
 	}
 	s.restartWithSourceError(forwarder, 0) // It then has no sample of the holder's clock.
 	s.runFor(s.leasePeriod)
