@@ -38,6 +38,7 @@ var valueTypes = map[string]prometheus.ValueType{
 var irregularPlurals = map[string]string{
 	"applied_entry":    "applied_entries",
 	"cache_miss":       "cache_misses",
+	"relayed_entry":    "relayed_entries",
 	"recovery":         "recoveries",
 	"transport_switch": "transport_switches",
 	"datagram_sent":    "sent_datagrams",

@@ -76,6 +76,8 @@ type Protocol struct {
 	LeaderRangeCount     int `json:"leader_range_count"`
 	LeaderlessRangeCount int `json:"leaderless_range_count"`
 	RecoveringRangeCount int `json:"recovering_range_count"`
+	// RelayedRangeCount counts the ranges whose entries come from a relay, and from no voter.
+	RelayedRangeCount int `json:"relayed_range_count"`
 	// UnavailableRangeCount counts the ranges of the node whose reachable voters that are not blocked are no majority.
 	UnavailableRangeCount int `json:"unavailable_range_count"`
 	// AtRiskRangeCount counts those that have lost a voter, and would be unavailable after the loss of one more.
@@ -133,6 +135,10 @@ type Counters struct {
 	// DuplicateEntryCount counts the entries that a feed delivered although the log had them.
 	DuplicateEntryCount uint64 `json:"duplicate_entry_count"`
 	DivergenceCount     uint64 `json:"divergence_count"`
+	// RelayedEntryCount counts the entries that this node has forwarded as a relay, once for each follower.
+	RelayedEntryCount uint64 `json:"relayed_entry_count"`
+	// RelaySuspensionCount counts the times that this node followed voters because an entry from its relay was overdue.
+	RelaySuspensionCount uint64 `json:"relay_suspension_count"`
 	// ClockPauseCount counts the suspends and hypervisor pauses that the platform reported or a voter's time revealed.
 	ClockPauseCount uint64 `json:"clock_pause_count"`
 	// LostLogCount counts the Raft logs that seemed intact, until another node proved them superseded or old.
@@ -169,6 +175,8 @@ type Peer struct {
 	IsGranted bool `json:"is_granted"`
 	// BlockingMs is how long the oldest unreleased write has been waiting for the peer.
 	BlockingMs float64 `json:"blocking_ms"`
+	// SourceRangeCount counts the ranges whose entries this node gets from the peer, as their voter or relay.
+	SourceRangeCount int `json:"source_range_count"`
 	// Exclusion is the decision of this node, as a voter, on the peer.
 	Exclusion
 }

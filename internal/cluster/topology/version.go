@@ -40,6 +40,9 @@ func (c *Cluster) RaiseClusterVersion(version ClusterVersion) *Cluster {
 // SupportsJointVoters reports whether every node knows the quorums of a joint voter set.
 func (c *Cluster) SupportsJointVoters() bool { return c.HasClusterVersion(ClusterVersion9) }
 
+// SupportsRelays reports whether every holder can forward entries to another.
+func (c *Cluster) SupportsRelays() bool { return c.HasClusterVersion(ClusterVersion9) }
+
 // SupportsSettingsQuorums reports whether every node relays its confirmation of the settings to all its holders, and attests its own.
 // A node whose peers confirm its settings has their cluster version too.
 func (c *Cluster) SupportsSettingsQuorums() bool { return c.HasClusterVersion(ClusterVersion9) }

@@ -31,6 +31,12 @@ func (t *UncommittedTail) GetLast(committed storage.Position) storage.Position {
 	return storage.Position{Term: committed.Term, Index: committed.Index + uint64(len(t.entries))}
 }
 
+// GetEntriesAfter returns the entries after index, which is from committed.Index on. They are valid until the tail changes.
+func (t *UncommittedTail) GetEntriesAfter(committed storage.Position, index uint64) []*rangelog.Entry {
+	t.PruneEntries(committed)
+	return t.entries[min(index-committed.Index, uint64(len(t.entries))):]
+}
+
 // AddEntry reports whether next continues the tail, and appends it if so.
 func (t *UncommittedTail) AddEntry(committed storage.Position, next *rangelog.Entry) bool {
 	if !isSuccessor(next.Position, t.GetLast(committed)) {

@@ -145,7 +145,7 @@ func (m Acknowledge) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
 	return appendRecord(buffer, AcknowledgeKind, rangeID, m.Term, m.Index)
 }
 
-// ReadPosition decodes an Acknowledge, a SnapshotPending or a Durable.
+// ReadPosition decodes an Acknowledge, a SnapshotPending, a RelayFollow or a Durable.
 func (d *Decoder) ReadPosition() storage.Position { return field.ReadPosition(&d.body) }
 
 // Follow asks for the entries after Committed, or else for the keys that changed after StoredIndex.

@@ -83,7 +83,8 @@ func (k Kind) isAboutRange() bool {
 	case SubscribeKind, UnsubscribeKind, AcknowledgeKind, FollowKind, UnfollowKind, CoverKind, UncoverKind, KeyIntentKind,
 		RosterIntentKind, VoterIntentKind, SealIntentKind, ReleaseKind, LeaderKind, SnapshotPendingKind, DigestKind, EpochKind, BlockageKind,
 		RaftKind, DurableKind, LeaderlessKind, RecoveryQueryKind, RecoveryAnswerKind, FeedEntryKind, SnapshotChunkKind,
-		ProposalKind, RefusalKind, ForwardKind, ForwardReplyKind, ForwardAdmissionKind, ForwardRenewalKind, UncommittedEntryKind, ReleasedTermKind:
+		ProposalKind, RefusalKind, ForwardKind, ForwardReplyKind, ForwardAdmissionKind, ForwardRenewalKind, UncommittedEntryKind, ReleasedTermKind,
+		RelayFollowKind, RelayUnfollowKind, RelayEndKind:
 		return true
 	default:
 		return false

@@ -94,6 +94,7 @@ func (e *Engine) summarizeLoad() (load loadSummary) {
 			IsVoter: p.subscribedRangeCount > 0, IsLeader: p == e.self,
 			IsCongested: s.isCongested, Utilization: s.load.utilization, TransitDelay: s.load.transitDelay, ReverseDelay: e.getTransitDelay(p),
 		}
+		node.IsCongested = node.IsCongested && s.subscriptionCount > 0 // A relay's one follower would be a majority.
 		node.IsCatchingUp = !node.IsLeader && (!s.isGranted && !s.exclusion.IsExcluded() || node.IsVoter && (p.health >= impaired || p.isCatchingUp))
 		if configured := e.cluster.GetNode(p.id); configured != nil {
 			node.Site = configured.Site
@@ -111,7 +112,7 @@ func (e *Engine) summarizeLoad() (load loadSummary) {
 		if s.demand > 0 {
 			load.demands = append(load.demands, s.demand)
 		}
-		if len(s.feed.heldReplicas) > 0 {
+		if len(s.feed.heldReplicas) > 0 && s.subscriptionCount > 0 {
 			load.backlogCount++
 		}
 	}

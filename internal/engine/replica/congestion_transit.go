@@ -24,6 +24,9 @@ func (r *replica) sampleTransit(source *peer, arrived *rangelog.Entry) {
 	if arrived.VisibleAt == 0 || arrived.Term != r.leaderTerm || leader == nil || !e.clock.wall.IsBounded() {
 		return
 	}
+	if source == r.follower.relay.peer && !r.follower.relay.isOnlySource { // A late relay must slow no writes.
+		return
+	}
 	// A new source first sends the entries that are missing, and those after a membership change or a new term wait for its commit.
 	if source != e.self && e.clock.now.Sub(max(r.follower.followedAt, r.follower.lastControlEntryAt)) < e.timing.GetMaxRoundTrip() {
 		return

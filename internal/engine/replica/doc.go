@@ -27,7 +27,7 @@
 //     (lease_cover.go), makes it durable (log_writer.go), and reports that to the other voters. advanceCommit commits
 //     it once a majority has done so (lease_release.go).
 //  4. Each holder records the intent (lease_intent.go), and acknowledges it (lease_acknowledgement.go). It gets the
-//     entry from one voter (feed.go, feed_follower.go).
+//     entry from one voter (feed.go, feed_follower.go), or from another holder that relays it (feed_relay*.go).
 //  5. advanceRelease releases the entry once every holder has acknowledged it or has lost its lease
 //     (lease_release.go).
 //  6. At the entry's time, advanceVisibility makes the released entry visible (replica.go), and the store follows

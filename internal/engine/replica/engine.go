@@ -174,6 +174,7 @@ type Engine struct {
 	hasProposalOutput       bool
 	proposalsSentAt         clock.Instant
 	hasRequestOutput        bool
+	hasRelayOutput          bool
 	tickBudget              tickBudget
 
 	leases             holderState
@@ -193,6 +194,7 @@ type Engine struct {
 	scheduler          scheduler
 	keys               keyTracker
 	feedMeter          feedRateMeter
+	relays             relayMonitor
 	postponement       postponeState
 	arrivals           arrivalClock
 	copy               copyState
@@ -234,6 +236,7 @@ func newEngine(options Options, stored storedRanges) (*Engine, error) {
 		peers:      map[topology.NodeID]*peer{},
 		holder:     lease.NewHolder(),
 		nextWakeAt: clock.Never,
+		relays:     relayMonitor{nextCheckAt: clock.Never},
 	}
 	if e.selectKeyspace(options.Cluster); e.GetKeyspace() != topology.GlobalKeyspace {
 		e.options.Network = residentNetwork{options.Network, e}
@@ -329,6 +332,9 @@ func (e *Engine) Advance() time.Duration {
 	if e.clock.now >= e.nextWakeAt {
 		e.wakeTimedReplicas()
 	}
+	if e.clock.now >= e.relays.nextCheckAt {
+		e.checkRelayedEntries()
+	}
 	e.publishChanges()
 	if e.origin.hasFreedWindowCapacity {
 		e.advanceWindows()
@@ -343,7 +349,7 @@ func (e *Engine) Advance() time.Duration {
 	if e.origin.hasFreedWindowCapacity {
 		return 0
 	}
-	return max(min(e.nextTickAt, e.nextWakeAt, e.getProposalFlushTime(), max(e.flushDueAt, e.nextFlushAt)).Sub(e.clock.now), 0)
+	return max(min(e.nextTickAt, e.nextWakeAt, e.relays.nextCheckAt, e.getProposalFlushTime(), max(e.flushDueAt, e.nextFlushAt)).Sub(e.clock.now), 0)
 }
 
 // flush steps the voters and sends everything that has accumulated. Flushes are at least flushInterval apart,
@@ -408,6 +414,7 @@ func (e *Engine) runTick() {
 	}
 	e.startQueuedElections()
 	e.updateFeedRatesIfDue()
+	e.updateRelays()
 	e.sweepReplicas()
 	e.expireOperations()
 	e.logSlowReadsIfDue()

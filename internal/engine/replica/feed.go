@@ -25,7 +25,9 @@ const maxFeedMessageBytes = 96 << 10
 // feedSender sends the committed entries of all ranges that one holder follows.
 type feedSender struct {
 	followCount int
-	window      policy.FlowWindow
+	// relayedRangeCount counts the ranges that the holder follows here although this node is not their voter.
+	relayedRangeCount int
+	window            policy.FlowWindow
 	// offsetLimit is the offset up to which the transport's queue stays short. Entries that wait here can go to another source.
 	offsetLimit uint64
 	flushDueAt  flushTime
@@ -75,6 +77,10 @@ func (e *Engine) resumeFeeds(s *voterStream, confirmedOffset uint64) {
 		if holder := r.findSubscriber(s.peer.id); holder != nil && holder.isFeedHeld {
 			holder.isFeedHeld = false
 			r.pushFeed(holder)
+		}
+		if cursor := r.findRelayCursor(s); cursor != nil && cursor.isHeld {
+			cursor.isHeld = false
+			r.relayEntries()
 		}
 	}
 	if len(s.feed.heldReplicas) > 0 {

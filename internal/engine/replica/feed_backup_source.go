@@ -77,15 +77,20 @@ func (r *replica) updateBackupSource() {
 	if r.follower.backupSource != nil || !isNeeded || len(r.state.Intents) == 0 || !r.canExtendLog() || r.getFeedLag() > e.timing.GetSilenceTimeout() {
 		return
 	}
-	getCost := func(p *peer) time.Duration { return p.roundTrip.GetEstimate() + p.feedPath.getFeedRateCost(0)/4 }
-	for index := range r.voterSubscriptions {
-		if p := r.voterSubscriptions[index].peer; p != e.self && r.isCoveredBy(p) && !p.silence.isSilent && (r.follower.backupSource == nil || getCost(p) < getCost(r.follower.backupSource)) {
-			r.follower.backupSource = p
-		}
-	}
-	if r.follower.backupSource != nil {
+	if r.follower.backupSource = r.findFastestSource(); r.follower.backupSource != nil {
 		r.follower.backupSource.feedPath.byteRate += r.follower.feedRate // Until the next measurement.
 		r.writeFollow(r.follower.backupSource)
 		e.nextFlushAt = e.clock.now
 	}
+}
+
+// findFastestSource returns the voter that can deliver a missing entry soonest, or nil.
+func (r *replica) findFastestSource() (fastest *peer) {
+	getCost := func(p *peer) time.Duration { return p.roundTrip.GetEstimate() + p.feedPath.getFeedRateCost(0)/4 }
+	for index := range r.voterSubscriptions {
+		if p := r.voterSubscriptions[index].peer; p != r.engine.self && r.isCoveredBy(p) && !p.silence.isSilent && (fastest == nil || getCost(p) < getCost(fastest)) {
+			fastest = p
+		}
+	}
+	return fastest
 }

@@ -25,6 +25,7 @@ const (
 type feedFollower struct {
 	source       *peer // This node itself while its own Raft log is the source.
 	backupSource *peer // Also sends the entries, or is nil.
+	relay        relayLink
 	tail         lease.UncommittedTail
 	// releasedPosition is the latest watermark, for the uncommitted entries that arrive after it.
 	releasedPosition storage.Position
@@ -57,18 +58,25 @@ func (e *Engine) receiveFeed(from *peer, d *message.Decoder) {
 		case message.FeedEntryKind:
 			if next := d.ReadFeedEntry(); d.IsValid() {
 				header.Offset += getFeedCost(next.Entry)
-				e.getReplica(d.Range).sampleTransit(from, next.Entry)
-				e.getReplica(d.Range).receiveFeedEntry(from, next.Entry, next.PrecedingTerm)
+				r := e.getReplica(d.Range)
+				r.sampleTransit(from, next.Entry)
+				r.sampleRelay(from, next.Entry)
+				r.receiveFeedEntry(from, next.Entry, next.PrecedingTerm)
+				r.relayEntries()
 			}
 		case message.UncommittedEntryKind:
 			if next := d.ReadUncommittedEntry(); d.IsValid() {
 				header.Offset += getFeedCost(next.Entry)
-				e.getReplica(d.Range).sampleTransit(from, next.Entry)
-				e.getReplica(d.Range).receiveUncommitted(from, next.Entry)
+				r := e.getReplica(d.Range)
+				r.sampleTransit(from, next.Entry)
+				r.sampleRelay(from, next.Entry)
+				r.receiveUncommitted(from, next.Entry)
+				r.relayEntries()
 			}
 		default:
 		}
 	}
+	e.flushRelayedEntries()
 	// Entries with a stale stream token are accepted, but header.Offset and header.CompleteAt are ignored.
 	if s := from.holderStream; s != nil && s.state.GetToken() == header.Token {
 		s.feedOffset, s.feedCompleteAt = header.Offset, header.CompleteAt
@@ -98,8 +106,9 @@ func (r *replica) receiveFeedEntry(from *peer, next *rangelog.Entry, precedingTe
 	}
 }
 
-// handleFeedGap asks again, unless the source had not received the last request.
+// handleFeedGap asks again, unless the source had not received the last request. Only a voter is sure to have the missing entries.
 func (r *replica) handleFeedGap(from *peer) {
+	r.leaveRelayIfFrom(from)
 	if from == r.follower.source && from.holderStream.feedCompleteAt > r.follower.followedAt {
 		r.followSource()
 	}
@@ -126,6 +135,14 @@ func (r *replica) writeFollow(source *peer) {
 		Committed: committed, StoredIndex: r.state.Visible.Index, AcceptedBallot: r.getAcceptedBallot(),
 		UncommittedCount: r.follower.tail.GetLast(committed).Index - committed.Index,
 	})
+}
+
+// getFeedSource returns the voter or relay on which the range depends for its entries, or nil.
+func (r *replica) getFeedSource() *peer {
+	if r.follower.relay.isOnlySource {
+		return r.follower.relay.peer
+	}
+	return r.follower.source
 }
 
 func (r *replica) forgetSource(p *peer) {
@@ -156,17 +173,23 @@ func (r *replica) getSourceCost(l *voterSubscription) time.Duration {
 	if p == e.self {
 		return cost - 2*urgentCostDifference
 	}
-	cost += p.roundTrip.GetEstimate() + time.Duration(p.followerCount)*followerPenalty
 	if p.health >= impaired || !l.IsCovering {
 		cost += time.Minute
 	}
+	addedRate := r.follower.feedRate
 	if p == r.follower.source {
-		return cost + p.feedPath.getFeedRateCost(0) - sourceHysteresis
-	}
-	if p.isCatchingUp {
+		cost, addedRate = cost-sourceHysteresis, 0
+	} else if p.isCatchingUp {
 		cost += urgentCostDifference / 2
 	}
-	return cost + p.feedPath.getFeedRateCost(r.follower.feedRate)
+	if e.isTimelyVoterInSite(p) { // It sends nothing over the WAN, whatever its load.
+		return cost - 2*sourceHysteresis
+	}
+	return cost + p.roundTrip.GetEstimate() + time.Duration(p.followerCount)*followerPenalty + p.feedPath.getFeedRateCost(addedRate)
+}
+
+func (e *Engine) isTimelyVoterInSite(p *peer) bool {
+	return e.cluster.SupportsRelays() && e.isSameSitePeer(p) && (p.feedPath.lastSlowFeedAt == 0 || e.clock.now.Sub(p.feedPath.lastSlowFeedAt) > 2*e.timing.Period)
 }
 
 // isSourceDelivering reports whether the feed of the source still arrives, for any range.
@@ -179,7 +202,7 @@ func (r *replica) isSourceDelivering() bool {
 
 func (r *replica) chooseSource() {
 	e := r.engine
-	if r.isAwaitingSnapshot() && r.follower.source.isLive {
+	if r.follower.relay.isOnlySource || r.isAwaitingSnapshot() && r.follower.source.isLive {
 		return
 	}
 	var best *voterSubscription
@@ -200,18 +223,24 @@ func (r *replica) chooseSource() {
 	r.setSource(best.peer)
 }
 
-func (r *replica) setSource(source *peer) {
-	e := r.engine
-	if r.follower.source != nil && r.follower.source != e.self {
+func (r *replica) leaveSource() {
+	if r.follower.source == nil {
+		return
+	}
+	if r.follower.source != r.engine.self {
 		r.writeHolderRecord(r.follower.source, message.UnfollowKind)
 		if r.follower.install != nil && !r.follower.install.isComplete {
 			r.abortInstall()
 		}
 	}
+	r.follower.source.feedPath.byteRate -= r.follower.feedRate
+	r.follower.source = nil
+}
+
+func (r *replica) setSource(source *peer) {
+	e := r.engine
+	r.leaveSource()
 	e.logger.Debug("feed source changed", "range", r.id, "source", source.id)
-	if r.follower.source != nil {
-		r.follower.source.feedPath.byteRate -= r.follower.feedRate
-	}
 	r.follower.source, source.feedPath.byteRate = source, source.feedPath.byteRate+r.follower.feedRate
 	defer r.updateBackupSource()
 	if r.follower.source == r.follower.backupSource {
@@ -329,6 +358,9 @@ func (r *replica) checkFeedProgress() (isBehind bool) {
 		r.follower.isSnapshotPending = false // The source sends no snapshot of any range, so the request was lost.
 	}
 	e.healthMonitor.nextCopyLag = max(e.healthMonitor.nextCopyLag, r.getFeedLag())
+	if r.follower.relay.isOnlySource && r.canExtendLog() {
+		r.checkRelayProgress()
+	}
 	if r.follower.source == nil || r.follower.isSnapshotPending || r.follower.install != nil || r.state.IsLoaded && !r.canExtendLog() {
 		return true
 	}

@@ -144,6 +144,9 @@ func (e *Engine) updateOwnExclusion(interval time.Duration) {
 	switch wasExcluded := e.exclusion.isExcluded.Swap(isExcluded); {
 	case isExcluded && !wasExcluded:
 		e.counters.ExclusionCount++
+		for _, r := range e.replicaList {
+			r.reconcileRelaying()
+		}
 		e.logger.Warn("this node is excluded because it does not keep up", "cause", cause.String(), "feed_lag", e.healthMonitor.feedLag, "longest_round_trip", roundTrips.longest)
 	case wasExcluded && !isExcluded:
 		e.logger.Info("this node is no longer excluded")

@@ -70,6 +70,9 @@ func (e *Engine) reopenHolderStream(p *peer) {
 	for index := 0; index < len(e.replicaList) && p.subscribedRangeCount > 0; index++ {
 		e.replicaList[index].resubscribe(p)
 	}
+	for index := 0; index < len(e.replicaList) && p.relay.rangeCount > 0; index++ {
+		e.replicaList[index].leaveRelayIfFrom(p)
+	}
 }
 
 // writeHolderRecord appends a record about r to the stream to voter p.
@@ -220,6 +223,8 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 		e.receiveAttestation(p, &p.holderStream.settings, p.holderStream.settingsReplies.Current.EchoAt, d)
 	case message.UnverifiedSettingsKind:
 		p.holderStream.settingsReplies.Current.IsUnverified = true
+	case message.RelayEndKind:
+		e.getReplica(d.Range).leaveRelayIfFrom(p)
 	case message.PromiseTimeKind:
 		p.holderStream.promiseTime = d.ReadPromiseTime()
 	case message.ReleaseKind:

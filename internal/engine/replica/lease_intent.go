@@ -53,6 +53,9 @@ func (r *replica) recordIntent(from *peer, announced rangelog.Intent) {
 	}
 	if r.voter != nil {
 		r.scheduleTick()
+	} else if r.follower.relay.isOnlySource {
+		deadline, _ := r.getRelayDeadline(&announced)
+		r.awaitRelayedEntry(deadline)
 	} else if r.follower.source != nil && r.follower.source.silence.isSilent {
 		r.updateBackupSource()
 	}

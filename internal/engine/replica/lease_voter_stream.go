@@ -172,6 +172,9 @@ func (e *Engine) closeVoterStream(p *peer) {
 	for index := 0; index < len(e.replicaList) && s.subscriptionCount > 0; index++ {
 		e.replicaList[index].removeSubscriber(p.id)
 	}
+	for index := 0; index < len(e.replicaList) && s.feed.relayedRangeCount > 0; index++ {
+		e.replicaList[index].stopRelaying(s)
+	}
 	e.cancelSnapshots(s)
 }
 
@@ -218,6 +221,12 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 			e.receiveLoadReport(s, d.ReadLoadReport())
 		case message.SubscribeKind, message.UnsubscribeKind, message.AcknowledgeKind, message.FollowKind, message.UnfollowKind:
 			e.getReplica(d.Range).receiveHolderStreamRecord(s, d)
+		case message.RelayFollowKind:
+			if last := d.ReadPosition(); d.IsValid() {
+				e.getReplica(d.Range).startRelaying(s, last)
+			}
+		case message.RelayUnfollowKind:
+			e.getReplica(d.Range).stopRelaying(s)
 		default:
 		}
 	}

@@ -56,6 +56,7 @@ type peer struct {
 	lead                      policy.Lead // Of the entries that the peer proposes.
 	followerCount             int         // The number of nodes that the peer feeds, as it last reported.
 	feedPath                  feedPath
+	relay                     relayPeer
 	transitPaths              []*transitPath // Of the entries that the peer proposes.
 	maxHolderRoundTrip        time.Duration
 	exclusionCause            policy.SlowCause // For which the peer excludes this node.

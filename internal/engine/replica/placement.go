@@ -144,12 +144,14 @@ func (r *replica) updateRoutes() {
 	if r.voter != nil && r.voter.leader != nil {
 		r.voter.leader.isBestPossible, r.voter.leader.hasLateVoter = false, true
 	}
+	r.reconcileRelaying()
+	r.updateRelay()
 	r.chooseSource()
 }
 
 // dependsOnPeer reports whether p feeds or leads the range, or nobody does.
 func (r *replica) dependsOnPeer(p *peer) bool {
-	return r.follower.source == p && p != r.engine.self || r.follower.source == nil || r.voter != nil && r.voter.leaderPeer == p
+	return r.follower.source == p && p != r.engine.self || r.follower.source == nil && !r.follower.relay.isOnlySource || r.voter != nil && r.voter.leaderPeer == p
 }
 
 // resubscribe starts the range on a stream that does not cover it yet.

@@ -92,5 +92,5 @@ func (e *Engine) logSlowReadsIfDue() {
 	}
 	r := e.getReplica(slowest.rangeID)
 	e.logger.Info("slow reads", "count", slowest.count, "max_wait", slowest.wait.Round(time.Millisecond), "cause", slowest.cause,
-		"range", r.id, "leader", getName(r.leaderHint), "source", getName(r.follower.source))
+		"range", r.id, "leader", getName(r.leaderHint), "source", getName(r.getFeedSource()))
 }

@@ -51,6 +51,7 @@ type replica struct {
 	hasNewPostponement    bool // Since the waiting reads were last evaluated.
 	acknowledgementHeldAt clock.Instant
 	follower              feedFollower
+	relayCursors          []relayCursor
 
 	// Clients.
 	leaderHint  *peer

@@ -60,8 +60,10 @@ func (e *Engine) buildStatus(replicas []*replica) status.Protocol {
 		result.WriteRateLimit = e.leadership.admission.GetRateLimit()
 	}
 	blocking := map[topology.NodeID]time.Duration{}
+	sourceRangeCounts := map[*peer]int{}
 	for _, r := range replicas {
 		r.addToStatus(&result)
+		sourceRangeCounts[r.getFeedSource()]++
 		if r.isVoting() && r.state.IsLoaded && r.state.ReleasedIndex < r.state.Log.GetLastIndex() {
 			blocking[r.voter.releaseTracker.Blocker] = max(blocking[r.voter.releaseTracker.Blocker], e.clock.now.Sub(r.state.Log.GetEntry(r.state.ReleasedIndex+1).CommittedAt))
 		}
@@ -73,7 +75,7 @@ func (e *Engine) buildStatus(replicas []*replica) status.Protocol {
 		}
 		described := status.Peer{
 			Name: node.Name, Site: node.Site, IsLive: p.isResponsive(), IsVoter: p.subscribedRangeCount > 0,
-			IsAnswering: e.isAnswering(p),
+			IsAnswering: e.isAnswering(p), SourceRangeCount: sourceRangeCounts[p],
 			RoundTripMs: convertToMilliseconds(p.roundTrip.GetEstimate()), BlockingMs: convertToMilliseconds(blocking[p.id]),
 		}
 		if s := p.voterStream; s != nil {
@@ -109,6 +111,9 @@ func (r *replica) addToStatus(result *status.Protocol) {
 		return
 	}
 	result.RangeCount++
+	if r.follower.relay.isOnlySource {
+		result.RelayedRangeCount++
+	}
 	if r.lease.IsValid(e.clock.now) {
 		result.LeasedRangeCount++
 	}

@@ -59,7 +59,7 @@ var faultKinds = []faultKind{
 }
 
 // nodeKindNames are the kinds that can hit one node among several of a site. The emulated network has only sites.
-var nodeKindNames = []string{"crash", "pause", "stop", "clock-fwd", "wipe", "rollback", "bad-store", "full-disk", "hung-disk"}
+var nodeKindNames = []string{"crash", "pause", "stutter", "starve", "stop", "clock-fwd", "wipe", "rollback", "bad-store", "full-disk", "hung-disk"}
 
 // nodePrefix starts the names of the scenarios that need several nodes per site.
 const nodePrefix = "node-"

@@ -49,6 +49,14 @@ func TestDiskAndMembershipScenarios(t *testing.T) {
 	})
 }
 
+// The faulted node relays half of the ranges to the other node of its site.
+func TestRelayScenarios(t *testing.T) {
+	runSuite(t, Options{
+		Cluster:   devcluster.Options{NodesPerSite: 2, UsesTLS: true, Settings: []string{"copies_per_site=2"}},
+		Scenarios: []string{"node-n-pause", "node-n-crash"},
+	})
+}
+
 func TestRandomFaults(t *testing.T) {
 	runSuite(t, Options{RandomDuration: 40 * time.Second})
 }

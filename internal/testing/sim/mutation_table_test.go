@@ -20,6 +20,11 @@ var mutations = []mutation{
 
 	{"space-not-reported", "engine/replica/health_space.go", "own.isLimited {", "false {"},
 
+	{"relay-commits-its-tail", "engine/replica/feed_relay.go", "e.getFeedOutbox(s); isCommitted {", "e.getFeedOutbox(s); true {"},
+	{"relay-is-never-overdue", "engine/replica/feed_relay_follower.go", "range lateRelays {", "range lateRelays[:0] {"},
+	{"relay-while-excluded", "engine/replica/feed_relay.go", "&& !e.isExcluded()", ""},
+	{"relay-at-version-8", "engine/replica/feed_relay_follower.go", "if !e.cluster.SupportsRelays() {", "if false {"},
+
 	{"exclusion-keeps-all-grants", "engine/replica/lease_grant.go", "s.exclusion.WithholdsGrants ||", ""},
 	{"exclusion-ends-all-grants", "engine/replica/lease_grant.go", "s.exclusion.WithholdsGrants ||", "s.exclusion.IsExcluded() ||"},
 	{"exclusion-grant-above-max-round-trip", "engine/replica/lease_grant.go", "|| s.roundTrip > e.timing.GetMaxRoundTrip()", ""},

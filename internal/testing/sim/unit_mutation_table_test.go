@@ -103,6 +103,9 @@ var unitMutations = map[string][]mutation{
 	"TestLoadLeasedView": {
 		{"r4-lease-of-earlier-view", "core/lease/view.go", "v.Lease != group", "false"},
 	},
+	"TestRelayWithoutLeaseForwardsNoCommittedEntry": {
+		{"r8-relay-without-lease", "engine/replica/feed_relay.go", "!r.lease.IsValid(r.engine.clock.now)", "false"},
+	},
 	"TestFeedEntryExtendsOnlyTheLogOfItsPredecessor": {
 		{"r8-feed-ignores-preceding-term", "engine/replica/feed_follower.go", "Term: precedingTerm,", "Term: last.Term,"},
 	},

@@ -1,0 +1,66 @@
+package policy
+
+import (
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+)
+
+const (
+	// relapseFactor is the multiple of a suspension for which a relay must then be timely, or the next one doubles. So a
+	// relay that is late now and then is suspended for at most a fifth of the time.
+	relapseFactor = 4
+	// maxSuspensionPeriods is the longest suspension, in lease periods.
+	maxSuspensionPeriods = 8
+)
+
+// RelaySuspension is the time for which a holder gets its entries from the voters, because its relay was late.
+type RelaySuspension struct {
+	endsAt   clock.Instant
+	duration time.Duration
+}
+
+// SuspendRelay starts a suspension.
+func (s *RelaySuspension) SuspendRelay(now clock.Instant, timing Timing) {
+	if s.duration == 0 || now.Sub(s.endsAt) > relapseFactor*s.duration {
+		s.duration = timing.Period / 4
+	} else {
+		s.duration = min(2*s.duration, maxSuspensionPeriods*timing.Period)
+	}
+	s.endsAt = now.Add(s.duration)
+}
+
+// ExtendSuspension restarts the current suspension.
+func (s *RelaySuspension) ExtendSuspension(now clock.Instant) { s.endsAt = now.Add(s.duration) }
+
+// IsSuspended reports whether the last suspension lasts.
+func (s *RelaySuspension) IsSuspended(now clock.Instant) bool { return now < s.endsAt }
+
+// RelayTiming has the delays that determine when a relayed entry is overdue.
+type RelayTiming struct {
+	// MaxHolderRoundTrip bounds the time from a proposal until a voter's feed has delivered the entry, apart from batching.
+	MaxHolderRoundTrip time.Duration
+	// VoterRoundTrip is that to the nearest voter.
+	VoterRoundTrip time.Duration
+	FlushInterval  time.Duration
+}
+
+// getBatchingDelay covers a flush at each end of a path, and one for scheduling delays.
+func (t RelayTiming) getBatchingDelay() time.Duration { return 3 * t.FlushInterval }
+
+// GetScheduledDeadline returns the last time at which a voter can still deliver the entry by visibleAt. It is never before the
+// usual arrival, or a site that is far from every voter could use no relay. An intent that is late has a late entry too.
+func (t RelayTiming) GetScheduledDeadline(proposedAt, intentSeenAt, visibleAt clock.Instant) clock.Instant {
+	usualArrivalAt := max(proposedAt.Add(t.MaxHolderRoundTrip), intentSeenAt.Add(t.MaxHolderRoundTrip/2)).Add(t.getBatchingDelay())
+	return max(usualArrivalAt, visibleAt.Add(-t.VoterRoundTrip-t.getBatchingDelay()))
+}
+
+// GetUnscheduledDeadline returns the usual arrival of an entry whose proposal time is unknown. needsCommit is set for an
+// entry that voters may send only after its commit, which takes another round trip and an fsync.
+func (t RelayTiming) GetUnscheduledDeadline(intentSeenAt clock.Instant, needsCommit bool, timing Timing) clock.Instant {
+	deadline := intentSeenAt.Add(t.MaxHolderRoundTrip + t.getBatchingDelay())
+	if needsCommit {
+		return deadline.Add(t.MaxHolderRoundTrip + timing.GetSilenceTimeout())
+	}
+	return deadline
+}
