@@ -41,6 +41,20 @@ type observations struct {
 	configurationID topology.ConfigurationID
 }
 
+// selectGlobalKeyspace returns statuses without the state of regional keyspaces, whose voters no Supervisor moves.
+func selectGlobalKeyspace(statuses Statuses) Statuses {
+	selected := make(Statuses, len(statuses))
+	for id, state := range statuses {
+		if selected[id] = state; state != nil && state.GlobalProtocol != nil {
+			global := *state
+			global.Protocol = *state.GlobalProtocol
+			global.IsReady = global.IsReady && !state.IsUnconfirmed
+			selected[id] = &global
+		}
+	}
+	return selected
+}
+
 // isServing reports whether the node is on the side of the voters' majority, so that its view of the other nodes counts.
 func isServing(state *status.Node) bool {
 	return state != nil && state.ClusterID != "" && state.CheckServing() == nil

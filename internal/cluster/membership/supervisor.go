@@ -51,7 +51,7 @@ func (s *Supervisor) Poll(ctx context.Context, cluster *topology.Cluster, delay 
 			candidates = append(candidates, *cluster.GetNode(id))
 		}
 	}
-	s.observations.addSample(cluster, s.Nodes.CollectStatuses(ctx, candidates), elapsed)
+	s.observations.addSample(cluster, selectGlobalKeyspace(s.Nodes.CollectStatuses(ctx, candidates)), elapsed)
 	moves, obstacle := s.observations.listDueMoves(cluster, delay)
 	if len(moves) == 0 {
 		return SupervisorReport{Obstacle: obstacle}, true
@@ -65,7 +65,7 @@ func (s *Supervisor) Poll(ctx context.Context, cluster *topology.Cluster, delay 
 
 // writeFirstMove writes the first of moves that is safe. It returns the zero move if cluster is not the latest configuration.
 func (s *Supervisor) writeFirstMove(ctx context.Context, cluster *topology.Cluster, moves []VoterMove) (VoterMove, error) {
-	statuses := s.Nodes.CollectStatuses(ctx, cluster.Nodes)
+	statuses := selectGlobalKeyspace(s.Nodes.CollectStatuses(ctx, cluster.Nodes))
 	record, err := s.Nodes.ReadRecord(ctx)
 	if err != nil || record.Cluster.GetID() != cluster.GetID() {
 		return VoterMove{}, err

@@ -197,3 +197,13 @@ func TestOperatorsMoveDoesNotWaitForAFailedStandby(t *testing.T) {
 	n.beginRequest(newVoterMove("g", "h"))
 	require.True(t, n.record.Cluster.FindSite("h").IsVoter)
 }
+
+func TestUnavailableKeyspaceDelaysNoMove(t *testing.T) {
+	n := newSupervisedNodes(t)
+	n.silentNames = "a1"
+	n.editStatus = func(state *status.Node) {
+		state.GlobalProtocol = new(state.Protocol)
+		state.IsReady, state.UnavailableRangeCount = false, 1
+	}
+	require.Equal(t, []VoterMove{{"a", "g"}}, n.runFor(moveTimeout))
+}

@@ -97,15 +97,6 @@ func (c *Cluster) LocateKeyspace(key []byte) KeyspaceID {
 	return GlobalKeyspace
 }
 
-// LocateSharedKeyspace returns the keyspace of the first of keys, or GlobalKeyspace without any, and whether it has them all.
-func (c *Cluster) LocateSharedKeyspace(keys [][]byte) (id KeyspaceID, isShared bool) {
-	if len(c.Keyspaces) == 0 || len(keys) == 0 {
-		return GlobalKeyspace, true
-	}
-	id = c.LocateKeyspace(keys[0])
-	return id, !slices.ContainsFunc(keys[1:], func(key []byte) bool { return c.LocateKeyspace(key) != id })
-}
-
 // GetRangeKeyspace returns the keyspace that has the range.
 func (c *Cluster) GetRangeKeyspace(rangeID RangeID) KeyspaceID {
 	return KeyspaceID(int(rangeID) / c.RangeCount)

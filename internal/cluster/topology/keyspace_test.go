@@ -26,8 +26,6 @@ func TestKeyspaceHasOwnRangesAtItsSites(t *testing.T) {
 	require.Equal(t, c.GetHolders("s5", global), c.GetHolders("s5", regional))
 	require.Empty(t, c.GetHolders("s0", regional))
 	require.Equal(t, []int{8, 16}, []int{c.CountCopies("s0"), c.CountCopies("s5")})
-	_, isShared := c.LocateSharedKeyspace([][]byte{[]byte("in:{7}"), []byte("{7}")})
-	require.False(t, isShared)
 
 	view := c.SelectKeyspace(1)
 	require.Equal(t, c.Encode(), view.Encode())
