@@ -36,13 +36,15 @@ var valueTypes = map[string]prometheus.ValueType{
 
 // irregularPlurals has the metric names of the STEM_count fields for which STEM and an "s" is not the plural.
 var irregularPlurals = map[string]string{
-	"applied_entry":    "applied_entries",
-	"cache_miss":       "cache_misses",
-	"relayed_entry":    "relayed_entries",
-	"recovery":         "recoveries",
-	"transport_switch": "transport_switches",
-	"datagram_sent":    "sent_datagrams",
-	"datagram_lost":    "lost_datagrams",
+	"applied_entry":      "applied_entries",
+	"added_dictionary":   "added_dictionaries",
+	"deleted_dictionary": "deleted_dictionaries",
+	"cache_miss":         "cache_misses",
+	"recovery":           "recoveries",
+	"transport_switch":   "transport_switches",
+	"datagram_sent":      "sent_datagrams",
+	"datagram_lost":      "lost_datagrams",
+	"relayed_entry":      "relayed_entries",
 }
 
 func newFieldMetrics(structType reflect.Type, prefix string, labels ...string) []fieldMetric {

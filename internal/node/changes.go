@@ -93,6 +93,11 @@ func (c changeSource) CreateStoreBarrier(rangeID topology.RangeID) replica.Store
 
 func (c changeSource) ReadWallTime() clock.Interval { return c.server.getEngines().ReadWallTime() }
 
+// DecompressRecord implements changeserver.Node.
+func (c changeSource) DecompressRecord(rangeID topology.RangeID, record *storage.Record, buffer []byte) ([]byte, error) {
+	return c.server.getEngines().DecompressRecord(rangeID, record, buffer)
+}
+
 func (c changeSource) DescribeCluster() (changestream.ClusterReply, error) {
 	s := c.server
 	switch cluster := s.GetCluster(); {

@@ -49,7 +49,7 @@ func (s *server) getUsage(intervals []resp.RangeInterval) resp.Usage {
 	usage := resp.Usage{ResidentSize: int64(getResidentSize()), MemoryLimit: s.options.Config.MemoryLimit}
 	for _, interval := range intervals {
 		for rangeID := interval.Start; rangeID < interval.End; rangeID++ {
-			keyCount, _ := keyscan.CountStoredKeys(s.store, s.GetCluster(), rangeID) // After an error the count may include the membership record.
+			keyCount, _, _ := keyscan.CountStoredKeys(s.store, s.GetCluster(), rangeID) // After an error the count may include the reserved keys.
 			usage.KeyCount += keyCount
 		}
 	}

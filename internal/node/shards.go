@@ -8,11 +8,13 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/changestream/changelog"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/engine/runner"
 	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/compression"
 	"github.com/leasekv/leasekv/internal/storage/wal"
 )
 
@@ -75,6 +77,7 @@ func (s *server) startShards() (err error) {
 		LeaderSites: settings.LeaderSites,
 		HasNoUsers:  s.credentials == nil, AreSettingsUnverified: s.settings.isUnverified, ReportSettingsVerified: s.settings.markSettingsVerified,
 		MemoryBytes: s.capacity.limits.GetScalableMemoryBytes(), CheckpointInterval: checkpointInterval, DigestInterval: digestPeriod / time.Duration(leaderRangeCount),
+		DictionarySampleCount: compression.DefaultSampleCount, UnusedDictionaryRetention: changelog.MaxRetention,
 		SiteAsymmetries: settings.Clock.SiteAsymmetries, HasDelayedReads: s.readDelay.hasDelayedReads,
 		Clock: s.clock, Random: rand.New(rand.NewChaCha8(seed)), Logger: s.logger,
 		Store: limitedStore{s.store, &s.capacity}, Log: s.work.Log, DiskLedger: &s.capacity.ledger,

@@ -149,6 +149,12 @@ type Counters struct {
 	RejectedMessageCount uint64 `json:"rejected_message_count"`
 	// HistoryConflictCount counts the ranges that this voter stopped because a holder had another history.
 	HistoryConflictCount uint64 `json:"history_conflict_count"`
+	// PlainValueBytes and StoredValueBytes are the sizes of the values that this node wrote as a leader, before and after compression.
+	PlainValueBytes  uint64 `json:"plain_value_bytes"`
+	StoredValueBytes uint64 `json:"stored_value_bytes"`
+	// AddedDictionaryCount and DeletedDictionaryCount count a dictionary once for each range that this node led.
+	AddedDictionaryCount   uint64 `json:"added_dictionary_count"`
+	DeletedDictionaryCount uint64 `json:"deleted_dictionary_count"`
 	// ResumedRangeCount counts the epochs that leasekv recover began from this node's copies.
 	ResumedRangeCount uint64 `json:"resumed_range_count"`
 }

@@ -20,7 +20,7 @@ type Storage struct {
 	IndexBytes         int64 `json:"index_bytes"`
 	StoreBytes         int64 `json:"store_bytes"`
 	DiskAvailableBytes int64 `json:"disk_available_bytes"`
-	// StoredKeyCount covers every copy that the node has, with the membership record and the expired keys that are not deleted yet.
+	// StoredKeyCount covers every copy that the node has, with the reserved keys and the expired keys that are not deleted yet.
 	StoredKeyCount int64 `json:"stored_key_count"`
 	// CacheBytes is the capacity of the record cache. A miss reads the page cache or the disk.
 	CacheBytes     int64  `json:"cache_bytes"`

@@ -4,7 +4,7 @@ package keyvalue
 import "fmt"
 
 // Encoding identifies the data type and the codec of a value. Logs, snapshots and stores carry it without interpreting it.
-// Its values are part of the disk and wire formats. The low four bits are the type, and the high four are reserved for a codec.
+// Its values are part of the disk and wire formats. The low four bits are the type, and the high four the codec.
 type Encoding uint8
 
 const (
@@ -12,9 +12,24 @@ const (
 	PlainString Encoding = 0
 	// PlainHash is an uncompressed hashvalue.Hash.
 	PlainHash Encoding = 1
+
+	// zstdCodec is the format of package compression. Such a value stays between the log and the store: commands and clients get it plain.
+	zstdCodec, codecMask Encoding = 0x10, 0xf0
 )
 
-// IsSupported reports whether this release can interpret a value with the encoding.
+// DictionaryKey holds the compression dictionaries of each range that has any, whatever its slot is. No client can use it.
+const DictionaryKey = "\x00leasekv:dictionaries"
+
+// IsCompressed reports whether package compression must decode the value.
+func (e Encoding) IsCompressed() bool { return e&codecMask == zstdCodec }
+
+// GetCompressed returns the encoding of a plain value after its compression.
+func (e Encoding) GetCompressed() Encoding { return e | zstdCodec }
+
+// GetPlain returns the encoding of a value after its decompression.
+func (e Encoding) GetPlain() Encoding { return e &^ codecMask }
+
+// IsSupported reports whether a command of this release can interpret a value with the encoding.
 func (e Encoding) IsSupported() bool { return e <= PlainHash }
 
 // UnsupportedEncodingError reports a value whose encoding the caller cannot interpret.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/compression"
 )
 
 // A range is refused after this many consecutive rounds without a lease, or without a complete proof.
@@ -20,6 +22,9 @@ const (
 	maxUnleasedRoundCount = 5
 	maxUnprovenRoundCount = 15
 )
+
+// maxDecompressedBytes is the size after which a frame takes no further entry.
+const maxDecompressedBytes = 1 << 20
 
 type followedRange struct {
 	changestream.Progress
@@ -54,8 +59,10 @@ type Follower struct {
 	// startTime is not before the creation of the follower, or is zero while the node's time has no upper bound.
 	startTime changestream.Time
 
-	records []byte
-	frame   changestream.Frame
+	records     []byte
+	unread      wire.Reader // The rest of records.
+	plainValues []byte      // The decompressed values of frame.
+	frame       changestream.Frame
 }
 
 // NewFollower returns a follower of the writes that isSelected accepts. A zero cursor starts at the range's first proof
@@ -127,15 +134,18 @@ func (f *Follower) getProvenTime(followed *followedRange, proof Proof) changestr
 // ReadFrame returns the next part of the round, which is valid until the next call.
 func (f *Follower) ReadFrame() (_ *changestream.Frame, isRoundEnd bool, _ error) {
 	f.frame = changestream.Frame{Changes: f.frame.Changes[:0], Progress: f.frame.Progress[:0]}
-	if f.offset == f.endOffset {
+	if f.plainValues = f.plainValues[:0]; f.offset == f.endOffset && !f.unread.HasMore() {
 		if f.isProving {
 			f.finishProofs()
 		}
 		return &f.frame, true, nil
 	}
-	f.records, f.offset = f.log.ReadRecords(f.records, f.offset, f.endOffset)
-	for reader := wire.NewReader(f.records); reader.HasMore(); {
-		record := changelog.ReadRecord(&reader)
+	if !f.unread.HasMore() {
+		f.records, f.offset = f.log.ReadRecords(f.records, f.offset, f.endOffset)
+		f.unread = wire.NewReader(f.records)
+	}
+	for f.unread.HasMore() && len(f.plainValues) < maxDecompressedBytes {
+		record := changelog.ReadRecord(&f.unread)
 		// Any other record is a duplicate, follows a gap, or belongs to another history.
 		if followed := f.ranges[record.Range]; followed != nil && followed.Index != 0 && getPosition(followed.RangeCursor) == record.GetPrevious() {
 			if err := f.addRecord(followed, &record); err != nil {
@@ -165,6 +175,18 @@ func (f *Follower) addRecord(followed *followedRange, record *changelog.Record) 
 	entry, err := rangelog.DecodeEntry(record.Position, record.GetEntryData())
 	if err != nil {
 		return err
+	}
+	if entry.Kind == rangelog.DictionaryEntry {
+		entry.Writes = nil
+	}
+	for index := range entry.Writes {
+		if write := &entry.Writes[index]; write.Encoding.IsCompressed() && f.isSelected(write) {
+			// The cursor stays before an entry that cannot be decoded, so finishProofs refuses the range.
+			if f.plainValues, err = f.leases.DecompressRecord(record.Range, &write.Record, f.plainValues); err != nil {
+				followed.hasSkippedRecord = followed.hasSkippedRecord || !errors.Is(err, compression.ErrUnknownDictionary)
+				return nil
+			}
+		}
 	}
 	// An entry that a proof did not require was not visible by its time, whatever the leader's timestamp is.
 	followed.Advance(changestream.RangeCursor{Term: record.Term, Index: record.Index, CompleteTime: convertTime(entry.GetTime()) - 1})

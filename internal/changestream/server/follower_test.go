@@ -15,7 +15,7 @@ import (
 )
 
 // expiredLeases implements Leases for a node that has no valid lease.
-type expiredLeases struct{}
+type expiredLeases struct{ Leases }
 
 func (expiredLeases) CreateStoreBarrier(topology.RangeID) replica.StoreBarrier {
 	return replica.StoreBarrier{}

@@ -7,12 +7,14 @@ import (
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
-// Leases has the methods of replica.Engine that prove a cut complete. They are safe for concurrent use.
+// Leases has the methods of replica.Engine that prove a cut complete, and decode its values. They are safe for concurrent use.
 type Leases interface {
 	CreateStoreBarrier(topology.RangeID) replica.StoreBarrier
 	ReadWallTime() clock.Interval
+	DecompressRecord(_ topology.RangeID, _ *storage.Record, buffer []byte) ([]byte, error)
 }
 
 // Proof shows that a range is complete up to a time, at no cost to other nodes. A holder with a lease knows of every entry

@@ -68,13 +68,13 @@ func (r *response) checkPermissions() error {
 // selectWrite is isSelected for a write that the caller then adds to a frame.
 func (r *response) selectWrite(write *storage.Write) bool {
 	isSelected := r.isSelected(write)
-	r.hasHash = r.hasHash || isSelected && write.Encoding == storage.PlainHash
+	r.hasHash = r.hasHash || isSelected && write.Encoding.GetPlain() == storage.PlainHash
 	return isSelected
 }
 
 func (r *response) isSelected(write *storage.Write) bool {
 	key := write.Key
-	return (!r.request.IsDeletesOnly || !write.Exists) && string(key) != command.MembershipKey && (r.user == nil || r.user.IsAllowed(key, false)) &&
+	return (!r.request.IsDeletesOnly || !write.Exists) && !command.IsReservedKey(key) && (r.user == nil || r.user.IsAllowed(key, false)) &&
 		(len(r.request.Match) == 0 || glob.Match(r.request.Match, key))
 }
 

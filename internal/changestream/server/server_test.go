@@ -21,7 +21,7 @@ import (
 )
 
 // unleasedNode belongs to cluster 7, and has no lease on any of its two ranges.
-type unleasedNode struct{}
+type unleasedNode struct{ Leases }
 
 func (unleasedNode) ReadWallTime() clock.Interval { return clock.Unbounded }
 

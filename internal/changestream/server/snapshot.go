@@ -108,6 +108,7 @@ func (s *Server) sendRecords(r *response, snapshots []replica.Snapshot, records 
 			return err
 		}
 	}
+	var plainValue []byte
 	for scannedBytes := 0; ; {
 		snapshotIndex, write, isValid, err := merged.Next()
 		if err != nil {
@@ -117,6 +118,11 @@ func (s *Server) sendRecords(r *response, snapshots []replica.Snapshot, records 
 			break
 		}
 		if opened := &snapshots[snapshotIndex]; (write.Exists || opened.IsIncremental) && r.selectWrite(&write) {
+			if write.Encoding.IsCompressed() {
+				if plainValue, err = s.node.DecompressRecord(opened.Range, &write.Record, plainValue[:0]); err != nil {
+					return err
+				}
+			}
 			record, err := ConvertSnapshotWrite(*opened, write)
 			if err != nil {
 				return err

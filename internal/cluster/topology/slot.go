@@ -26,15 +26,20 @@ var crc16Table = func() (table [256]uint16) {
 	return table
 }()
 
-// HashSlot returns the slot of key: CRC16/XMODEM of its hash tag, or of the whole key if it has none.
-func HashSlot(key []byte) Slot {
+// GetHashTag returns the hash tag of key, or the whole key if it has none.
+func GetHashTag(key []byte) []byte {
 	if start := bytes.IndexByte(key, '{'); start >= 0 {
 		if length := bytes.IndexByte(key[start+1:], '}'); length > 0 {
-			key = key[start+1 : start+1+length]
+			return key[start+1 : start+1+length]
 		}
 	}
+	return key
+}
+
+// HashSlot returns the slot of key: CRC16/XMODEM of GetHashTag.
+func HashSlot(key []byte) Slot {
 	var crc uint16
-	for _, character := range key {
+	for _, character := range GetHashTag(key) {
 		crc = crc<<8 ^ crc16Table[byte(crc>>8)^character]
 	}
 	return Slot(crc % SlotCount)

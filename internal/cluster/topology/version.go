@@ -47,5 +47,8 @@ func (c *Cluster) SupportsRelays() bool { return c.HasClusterVersion(ClusterVers
 // A node whose peers confirm its settings has their cluster version too.
 func (c *Cluster) SupportsSettingsQuorums() bool { return c.HasClusterVersion(ClusterVersion9) }
 
+// SupportsCompression reports whether every node can store dictionaries and read compressed values.
+func (c *Cluster) SupportsCompression() bool { return c.HasClusterVersion(ClusterVersion9) }
+
 // SupportsScripts reports whether every node can run EVAL.
 func (c *Cluster) SupportsScripts() bool { return c.HasClusterVersion(ClusterVersion9) }

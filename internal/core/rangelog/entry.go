@@ -28,6 +28,8 @@ const (
 	// encodedCommandEntry is the stored kind of a CommandEntry with a value that is not a plain string. Each of its writes
 	// has an encoding byte. Releases before cluster version 9 reject it.
 	encodedCommandEntry
+	// DictionaryEntry has one write, that of keyvalue.DictionaryKey. It needs cluster version 9.
+	DictionaryEntry
 )
 
 // RequestID identifies a client write. In any log, the sequences of one origin strictly increase (rule R5).
@@ -127,6 +129,13 @@ func EncodeCommand(request RequestID, when Schedule, reply []byte, writes []stor
 	return data
 }
 
+// EncodeDictionaries returns the data of a DictionaryEntry. An empty value deletes the record.
+func EncodeDictionaries(value []byte) []byte {
+	return wire.AppendBytes([]byte{byte(DictionaryEntry)}, value)
+}
+
+var dictionaryKey = []byte(keyvalue.DictionaryKey)
+
 func EncodeRosterChange(members []Member) []byte {
 	return appendMembers([]byte{byte(RosterEntry)}, members)
 }
@@ -175,6 +184,10 @@ func DecodeEntry(position storage.Position, data []byte) (*Entry, error) {
 		}
 	case SealEntry:
 		e.SealedUntil = ReadSealTime(&reader)
+	case DictionaryEntry:
+		value := reader.ReadBytes()
+		e.Writes = append(block.writes[:0], storage.Write{Key: dictionaryKey, Record: storage.Record{Value: value, Version: position.Index, Exists: len(value) > 0}})
+		e.Keys.addHash(HashKey(dictionaryKey))
 	case DigestEntry:
 	default:
 		reader.Fail()

@@ -14,6 +14,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/compression"
 )
 
 const (
@@ -144,7 +145,7 @@ func (s *Scan) buildDeletions(scanned Range) (deletions []*command.Request, err 
 	var keys [][]byte
 	var keyCount, valueBytes, batchedBytes int
 	err = s.Store.VisitExpiringKeys(scanned.ID, 0, s.ExpiredUntil, func(write *storage.Write) bool {
-		keys, keyCount, valueBytes = append(keys, bytes.Clone(write.Key)), keyCount+1, valueBytes+len(write.Value)
+		keys, keyCount, valueBytes = append(keys, bytes.Clone(write.Key)), keyCount+1, valueBytes+compression.GetPlainSize(&write.Record)
 		if len(keys) == maxDeletionLength || valueBytes-batchedBytes >= s.MaxDeletionBytes {
 			deletions, keys, batchedBytes = append(deletions, command.NewExpiryRequest(keys...)), nil, valueBytes
 		}

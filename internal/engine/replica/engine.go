@@ -45,13 +45,15 @@ const (
 	LargeReadQueue
 	// RepairQueue reads the keys of commands that wait for another node's copy of a damaged record. It is serial.
 	RepairQueue
+	// CompressionQueue compresses values. Its concurrency leaves processors to the reads.
+	CompressionQueue
 	// QueueCount is the number of queues.
 	QueueCount
 )
 
-// GetPriority returns the priority of the queue's completions. Reads are clients' work.
+// GetPriority returns the priority of the queue's completions. Reads and compression are clients' work.
 func (q Queue) GetPriority() callqueue.Priority {
-	if q == ReadQueue || q == LargeReadQueue || q == RepairQueue {
+	if q == ReadQueue || q == LargeReadQueue || q == RepairQueue || q == CompressionQueue {
 		return callqueue.ClientPriority
 	}
 	return callqueue.LeasePriority
@@ -96,6 +98,10 @@ type Options struct {
 	CheckpointInterval time.Duration
 	// DigestInterval is the time between two comparisons of a range's replicas that one leader starts.
 	DigestInterval time.Duration
+	// DictionarySampleCount is the number of values on which a dictionary is trained. With zero, this node compresses none.
+	DictionarySampleCount int
+	// UnusedDictionaryRetention keeps a dictionary for the change history after its last record is gone.
+	UnusedDictionaryRetention time.Duration
 	// SiteAsymmetries has, by site name, the known delay of messages from the site minus that of messages to it.
 	SiteAsymmetries map[string]time.Duration
 	// IsLogRolledBack is set if the ranges that Log marks as recovering are known to lack something, not only without proof.
@@ -133,7 +139,8 @@ type Engine struct {
 	site      string
 	logger    *slog.Logger
 
-	scripts scriptState
+	scripts     scriptState
+	compression compressionState
 
 	settings *settings.Settings
 	// maxTiming has the longest lease period that any node may have used (rule R11).
@@ -448,6 +455,7 @@ func (e *Engine) publishChanges() {
 	}
 	e.changedReplicas = e.changedReplicas[:0]
 	e.startPendingLoads()
+	e.startPendingCompressions()
 }
 
 // handlePeerChange makes the ranges reconsider their feed source and leader after a change of p's liveness or

@@ -16,9 +16,10 @@ import (
 
 // leader is the state of one term in which this node leads a range.
 type leader struct {
-	electedAt clock.Instant
-	requests  rangelog.Deduplicator
-	waiting   waitingWrites
+	electedAt   clock.Instant
+	requests    rangelog.Deduplicator
+	waiting     waitingWrites
+	compression leaderCompression
 	// changeIndex is the last entry that may change the membership. The next change waits for its release.
 	changeIndex          uint64
 	needsMembershipCheck bool

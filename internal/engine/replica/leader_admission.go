@@ -108,6 +108,7 @@ func (v *voter) admitProposal(p *proposal) {
 	if !v.isDelayedByElection(p) {
 		p.offset = e.leadership.admission.AdmitWrite(e.clock.now, getFlow(p.request).Class, len(p.Payload))
 	}
+	v.prepareValues(p)
 	v.proposals = append(v.proposals, p)
 	v.markDirty()
 }

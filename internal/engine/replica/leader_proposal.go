@@ -38,6 +38,7 @@ type proposal struct {
 	isUrgent   bool                         // Within the rate that this leader reserves.
 	request    *command.Request
 	space      proposalSpace
+	prepared   *preparedValues // Nil unless its arguments are compressed in advance.
 	// isColdUrgentWrite exempts the entry from scheduling.
 	isColdUrgentWrite bool
 	// records are the request's keys as of loadedIndex, and nil until they are loaded.
@@ -49,7 +50,7 @@ type proposal struct {
 	hasProbedDisk bool
 	// hasUncachedScript is set while request waits for a compilation.
 	hasUncachedScript bool
-	// evaluationWork is the Outcome.Work of the last evaluation.
+	// evaluationWork is the Outcome.Work of the last evaluation, with that of the codec.
 	evaluationWork int
 	// entryExpansionBytes is by how many bytes the entry exceeded the request at its last evaluation.
 	entryExpansionBytes int
@@ -234,7 +235,7 @@ func (v *voter) processProposals() {
 			blocked.addOrigin(p.Origin) // The other origins' writes of a busy key do not wait.
 			return false
 		}
-		if isBehindLateRenewal || isUnchecked || blocked.hasPredecessor(p) || p.Arrival.Time > maxArrivalTime || !v.loadRecords(p) {
+		if isBehindLateRenewal || isUnchecked || blocked.hasPredecessor(p) || p.Arrival.Time > maxArrivalTime || !v.loadRecords(p) || p.isCompressing() {
 			blockProposal(p)
 			return false
 		}
@@ -250,6 +251,7 @@ func (v *voter) processProposals() {
 		}
 		batch = append(batch, next)
 		e.recordProposedEntry(p, next)
+		e.countValueBytes(next.Writes)
 		offsets.AddRequest(getFlow(p.request).Class, p.offset)
 		e.leadership.admission.AdmitExpansion(e.clock.now, getFlow(p.request).Class, p.getExpansion(next), &offsets)
 		return true
@@ -257,6 +259,7 @@ func (v *voter) processProposals() {
 	if len(batch) > 0 {
 		v.leader.uncommitted = append(v.leader.uncommitted, admittedBatch{batch[len(batch)-1].Index, offsets})
 		v.proposeEntries(batch...)
+		v.adoptTrialWinner()
 	}
 }
 
@@ -299,14 +302,18 @@ func (v *voter) getLatestRecords(p *proposal, batch []*rangelog.Entry) []storage
 	return records
 }
 
-// evaluateProposal returns the entry that follows the whole log and batch.
+// evaluateProposal returns the entry that follows the whole log and batch, or nil while it waits for the dictionaries.
 func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time.Duration) (*rangelog.Entry, error) {
 	e, request, records := v.replica.engine, p.request, v.getLatestRecords(p, batch)
+	decodingWork, isPlain, err := v.decompressLoggedRecords(records)
+	if !isPlain {
+		return nil, err
+	}
 	position := v.getNextPosition(batch)
 	now, when := v.applySeals(p, records, e.scheduleWrite(v.leader, p, lead))
 	outcome, when := e.evaluateScheduled(request, records, now, when, position.Index)
-	p.evaluationWork = outcome.Work
 	v.limitGrowth(request, records, &outcome, &when)
+	p.evaluationWork = decodingWork + outcome.Work + v.compressWrites(p, outcome.Writes, position.Index)
 	v.limitSpace(p, &outcome, &when)
 	if len(outcome.Writes) > 0 {
 		v.recordArrival(p)

@@ -40,13 +40,13 @@ func (e *Engine) hasCapacityForExpansion(p *proposal) bool {
 	return e.leadership.admission.HasCapacityForExpansion(e.clock.now, p.entryExpansionBytes, p.expansionPriority)
 }
 
-// buildEntry returns the entry of an accepted proposal, or nil while its expansion waits for capacity, and the work that it took.
+// buildEntry returns the entry of an accepted proposal, or nil while it waits for dictionaries or for the capacity of its expansion, and the work that it took.
 // A refusal is an entry too, because only the log can refuse every copy of a request.
 func (v *voter) buildEntry(p *proposal, batch []*rangelog.Entry, lead time.Duration) (_ *rangelog.Entry, work int, _ error) {
 	e := v.replica.engine
 	if !p.isRefused && e.hasCapacityForExpansion(p) && v.hasCapacityForScripts(p) {
 		next, err := v.evaluateProposal(p, batch, lead)
-		if err != nil {
+		if next == nil {
 			return nil, 0, err
 		}
 		work, p.entryExpansionBytes = len(next.Data)+keyWork*len(p.request.Keys)+p.evaluationWork, p.getExpansion(next)

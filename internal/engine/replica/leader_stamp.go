@@ -80,7 +80,7 @@ func (v *voter) findLastEntryTime() int64 {
 
 func (v *voter) findLastWriteEntry() *rangelog.Entry {
 	for index := v.log.GetLastIndex(); index > v.log.Base.Index; index-- {
-		if entry := v.log.GetEntry(index); len(entry.Writes) > 0 {
+		if entry := v.log.GetEntry(index); len(entry.Writes) > 0 && entry.Kind == rangelog.CommandEntry {
 			return entry
 		}
 	}

@@ -68,6 +68,9 @@ func (b StoreBarrier) GetState() (isValid, isStored bool) {
 	return true, !hasEntry && !slices.ContainsFunc(v.Intents, func(pending rangelog.Intent) bool { return pending.Index <= b.index })
 }
 
+// GetStoredIndex returns an index up to which the store has applied the log completely.
+func (b StoreBarrier) GetStoredIndex() uint64 { return b.replica.view.Load().StoredIndex }
+
 // IsDiscarded reports whether a forced recovery has removed position from the range's history.
 func (b StoreBarrier) IsDiscarded(position storage.Position) bool {
 	return b.lineage.LocatePosition(position, b.committed) == lineage.Conflicting

@@ -26,7 +26,7 @@ func (e *Engine) ReadWallTime() clock.Interval { return e.readExpiryTime() }
 // Snapshot is the state of a range at a visible position, for a reader of the change stream.
 type Snapshot struct {
 	Range topology.RangeID
-	// Cursor is nil if this node cannot serve the range. Otherwise the receiver closes it.
+	// Cursor is nil if this node cannot serve the range. Otherwise the receiver closes it. Its values may need DecompressRecord.
 	Cursor storage.Cursor
 	storage.Position
 	// LatestTime is not before the time at which the position became visible, in Unix nanoseconds.

@@ -32,22 +32,22 @@ type recordGetter func(store storage.Store, rangeID topology.RangeID, key, buffe
 func (r *replica) loadRecords(getRecord recordGetter, v *lease.View, visibleIndex uint64, keys [][]byte, hashes []rangelog.KeyHash, records []storage.Record, buffer *[]byte, shouldAwaitRepair func() bool) bool {
 	unstored := v.Entries[:visibleIndex-v.StoredIndex]
 	for index, key := range keys {
+		var logged *storage.Record
 		if len(unstored) > 0 {
-			if record := rangelog.FindRecord(unstored, key, hashes[index]); record != nil {
-				records[index] = *record
+			if logged = rangelog.FindRecord(unstored, key, hashes[index]); logged != nil && !logged.Encoding.IsCompressed() {
+				records[index] = *logged
 				continue
 			}
 		}
 		if len(*buffer) > command.MaxValueSize {
 			return false
 		}
-		var err error
-		records[index], *buffer, err = getRecord(r.engine.options.Store, r.id, key, *buffer)
+		err := r.loadPlainRecord(getRecord, v, visibleIndex, key, logged, &records[index], buffer)
 		if shouldAwaitRepair != nil && errors.Is(err, storage.ErrRepairPending) && shouldAwaitRepair() {
-			records[index], *buffer, err = r.engine.options.Store.Get(r.id, key, *buffer)
+			err = r.loadPlainRecord(storage.Store.Get, v, visibleIndex, key, logged, &records[index], buffer)
 		}
 		if err != nil {
-			if !errors.Is(err, storage.ErrRepairPending) && !errors.Is(err, storage.ErrNotCached) {
+			if !errors.Is(err, storage.ErrRepairPending) && !errors.Is(err, storage.ErrNotCached) && !errors.Is(err, errDictionariesChanged) {
 				r.engine.options.Host.Fail(fmt.Errorf("read from range %d: %w", r.id, err))
 			}
 			return false
@@ -57,6 +57,20 @@ func (r *replica) loadRecords(getRecord recordGetter, v *lease.View, visibleInde
 		}
 	}
 	return r.view.Load().Generation == v.Generation
+}
+
+// loadPlainRecord sets *record to logged, or if that is nil to the stored record of key. It decompresses one that is visible.
+func (r *replica) loadPlainRecord(getRecord recordGetter, v *lease.View, visibleIndex uint64, key []byte, logged, record *storage.Record, buffer *[]byte) (err error) {
+	start := len(*buffer)
+	if logged != nil {
+		*record = *logged
+	} else {
+		*record, *buffer, err = getRecord(r.engine.options.Store, r.id, key, *buffer)
+	}
+	if err == nil && record.Encoding.IsCompressed() && record.Version <= visibleIndex {
+		*buffer, err = r.decompressRecord(getRecord, v, visibleIndex, record, (*buffer)[:start])
+	}
+	return err
 }
 
 // ReadLocal implements rule R4 for a read that needs no waiting. It is safe for concurrent use, takes no lock,

@@ -13,6 +13,7 @@ import (
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/core/recovery"
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/compression"
 )
 
 // replica is this node's copy of one range, with its roles as holder, voter and origin of commands.
@@ -21,6 +22,8 @@ type replica struct {
 	id       topology.RangeID
 	view     atomic.Pointer[lease.View]
 	isLeader atomic.Bool
+	// dictionaries caches a version of the range's dictionaries for readers.
+	dictionaries atomic.Pointer[compression.Set]
 	// replacementIndex is that of the last snapshot that has replaced a copy.
 	replacementIndex uint64
 	// discardedBatchNumber is the last batch of updates before DiscardOutdatedCopies discarded the copy.

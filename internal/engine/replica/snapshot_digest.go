@@ -12,6 +12,7 @@ import (
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/compression"
 )
 
 // proposeDigest makes every replica of the next range that this node leads compute a digest at one index.
@@ -45,12 +46,13 @@ func (r *replica) computeDigest() {
 	e.openTransfers = append(e.openTransfers, t)
 	var digest uint64
 	var isAborted bool
+	usage := &dictionaryUsage{position: position, isUsed: map[compression.DictionaryID]bool{}}
 	e.runAfterUpdates(func() (err error) {
 		t.cursor, err = e.options.Store.OpenCursor(r.id, 0)
 		return err
 	}, func() {
 		e.run(ScanQueue, func() (err error) {
-			digest, err = hashRecords(t.cursor)
+			digest, err = hashRecords(t.cursor, usage)
 			if isAborted = errors.Is(err, storage.ErrCursorOutdated); isAborted {
 				return nil
 			}
@@ -65,12 +67,15 @@ func (r *replica) computeDigest() {
 				r.broadcastRecord(message.Digest{Position: position, Hash: digest})
 			}
 			r.recordDigest(e.self.id, position, digest)
+			if usage.hasDictionaries && r.generation == generation && r.isVoting() {
+				r.voter.removeUnusedDictionaries(usage)
+			}
 		})
 	})
 }
 
-// hashRecords returns a digest of the existing keys that does not depend on their order.
-func hashRecords(cursor storage.Cursor) (digest uint64, _ error) {
+// hashRecords returns a digest of the existing keys that does not depend on their order. It adds them to usage.
+func hashRecords(cursor storage.Cursor, usage *dictionaryUsage) (digest uint64, _ error) {
 	var buffer []byte
 	for {
 		write, isValid, err := cursor.Next()
@@ -83,6 +88,7 @@ func hashRecords(cursor storage.Cursor) (digest uint64, _ error) {
 		if write.Exists {
 			buffer = keyvalue.AppendWrite(binary.AppendUvarint(buffer[:0], write.Version), &write)
 			digest += xxh3.Hash(buffer)
+			usage.addWrite(&write)
 		}
 	}
 }

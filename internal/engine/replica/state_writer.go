@@ -50,6 +50,9 @@ func (r *replica) storeEntry(next *rangelog.Entry, previous storage.Position) {
 	if next.Change != nil || next.Kind == rangelog.SealEntry || next.Term != previous.Term {
 		update.Metadata = r.encodeMetadata()
 	}
+	if next.Kind == rangelog.DictionaryEntry {
+		r.cacheDictionaries(next)
+	}
 	e.queueUpdate(update)
 	r.queueChange(next, previous)
 	e.stateWriter.storedMarks = append(e.stateWriter.storedMarks, indexMark{r, r.generation, next.Index})

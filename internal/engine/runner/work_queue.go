@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"runtime"
 	"sync"
 
 	"github.com/leasekv/leasekv/internal/engine/replica"
@@ -38,9 +39,20 @@ func (w *WorkQueues) queueTask(queue replica.Queue, next task) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.tasks = append(q.tasks, next)
-	if q.workerCount == 0 || queue == replica.ReadQueue && q.workerCount < maxConcurrentReads {
+	if q.workerCount == 0 || q.workerCount < getMaxWorkerCount(queue) {
 		q.workerCount++
 		w.workers.Go(func() { w.runTasks(queue) })
+	}
+}
+
+func getMaxWorkerCount(queue replica.Queue) int {
+	switch queue {
+	case replica.ReadQueue:
+		return maxConcurrentReads
+	case replica.CompressionQueue:
+		return (runtime.GOMAXPROCS(0) + 1) / 2
+	default:
+		return 1
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/keyvalue"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/replica"
@@ -34,7 +35,7 @@ type copyReader struct {
 
 // readRange calls read while the store has a complete copy of the range with every acknowledged write. The
 // records that passed covers have expired.
-func (r *copyReader) readRange(ctx context.Context, rangeID topology.RangeID, read func(passed rangelog.Seal) error) error {
+func (r *copyReader) readRange(ctx context.Context, rangeID topology.RangeID, read func(barrier replica.StoreBarrier, passed rangelog.Seal) error) error {
 	if rangeCount := r.Node.GetCluster().CountAllRanges(); int(r.end) > rangeCount {
 		return fmt.Errorf("end range is %d, expected at most the number of ranges, %d", r.end, rangeCount)
 	}
@@ -49,7 +50,7 @@ func (r *copyReader) readRange(ctx context.Context, rangeID topology.RangeID, re
 			err = r.awaitOverwrites(ctx, rangeID, barrier, passed)
 		}
 		if err == nil {
-			err = read(passed)
+			err = read(barrier, passed)
 		}
 		if err != nil {
 			return err
@@ -122,8 +123,8 @@ func (r *copyReader) buildBarriers(start topology.RangeID) map[topology.RangeID]
 func (s *Scanner) countLocalKeys(ctx context.Context, ranges resp.RangeInterval) (keyCount int64, err error) {
 	reader := copyReader{Scanner: s, end: ranges.End}
 	for rangeID := ranges.Start; rangeID < ranges.End && err == nil; rangeID++ {
-		err = reader.readRange(ctx, rangeID, func(passed rangelog.Seal) error {
-			unexpiredCount, err := s.countUnexpiredKeys(ctx, rangeID, passed)
+		err = reader.readRange(ctx, rangeID, func(barrier replica.StoreBarrier, passed rangelog.Seal) error {
+			unexpiredCount, err := s.countUnexpiredKeys(ctx, rangeID, barrier, passed)
 			keyCount += unexpiredCount
 			return err
 		})
@@ -132,14 +133,14 @@ func (s *Scanner) countLocalKeys(ctx context.Context, ranges resp.RangeInterval)
 }
 
 // countUnexpiredKeys repeats its reads if an expired record is removed between them. No write adds one.
-func (s *Scanner) countUnexpiredKeys(ctx context.Context, rangeID topology.RangeID, passed rangelog.Seal) (int64, error) {
+func (s *Scanner) countUnexpiredKeys(ctx context.Context, rangeID topology.RangeID, barrier replica.StoreBarrier, passed rangelog.Seal) (int64, error) {
 	var storedCount int64
 	for previousCount := int64(-1); ; {
 		expiredCount, err := s.Store.CountExpiredKeys(rangeID, passed.Until, passed.Index)
 		if err != nil || expiredCount == previousCount {
 			return storedCount - expiredCount, err
 		}
-		if storedCount, err = CountStoredKeys(s.Store, s.Node.GetCluster(), rangeID); err != nil || expiredCount == 0 {
+		if storedCount, err = s.countClientKeys(ctx, rangeID, barrier); err != nil || expiredCount == 0 {
 			return storedCount, err
 		}
 		if previousCount = expiredCount; ctx.Err() != nil {
@@ -156,7 +157,7 @@ func (s *Scanner) scanLocalKeys(ctx context.Context, request scanRequest) (scanP
 		rangeID := getRange(page.Next)
 		var keys [][]byte
 		var position uint64
-		err := reader.readRange(ctx, rangeID, func(passed rangelog.Seal) (err error) {
+		err := reader.readRange(ctx, rangeID, func(_ replica.StoreBarrier, passed rangelog.Seal) (err error) {
 			hasExpiredKey := false // This precedes the scan, because a listed key may be deleted right after it.
 			if err := s.Store.VisitExpiringKeys(rangeID, 0, passed.Until, func(*storage.Write) bool {
 				hasExpiredKey = true
@@ -175,7 +176,7 @@ func (s *Scanner) scanLocalKeys(ctx context.Context, request scanRequest) (scanP
 		} else if err != nil {
 			break
 		}
-		page.Keys = append(page.Keys, slices.DeleteFunc(keys, func(key []byte) bool { return string(key) == command.MembershipKey })...)
+		page.Keys = append(page.Keys, slices.DeleteFunc(keys, command.IsReservedKey)...)
 		if position == 0 {
 			rangeID++
 		}
@@ -201,15 +202,33 @@ func getRange(position uint64) topology.RangeID {
 	return topology.RangeID(position >> storage.ScanPositionBitCount)
 }
 
-// CountStoredKeys returns the number of clients' keys that the store has in a range.
-func CountStoredKeys(store storage.Store, cluster *topology.Cluster, rangeID topology.RangeID) (int64, error) {
-	keyCount := store.CountKeys(rangeID)
-	if rangeID != command.LocateMembershipKey(cluster) {
-		return keyCount, nil
-	}
-	record, _, err := store.Get(rangeID, []byte(command.MembershipKey), nil)
-	if record.Exists {
+// CountStoredKeys returns the number of clients' keys that the store has in a range. It is exact if the store had applied
+// dictionaryVersion before the call.
+func CountStoredKeys(store storage.Store, cluster *topology.Cluster, rangeID topology.RangeID) (keyCount int64, dictionaryVersion uint64, _ error) {
+	keyCount = store.CountKeys(rangeID) // The store counts a record only after Get returns it.
+	dictionaries, _, err := store.Get(rangeID, []byte(keyvalue.DictionaryKey), nil)
+	if dictionaries.Exists {
 		keyCount--
 	}
-	return keyCount, err
+	if err == nil && rangeID == command.LocateMembershipKey(cluster) {
+		var membership storage.Record
+		if membership, _, err = store.Get(rangeID, []byte(command.MembershipKey), nil); membership.Exists {
+			keyCount--
+		}
+	}
+	return keyCount, dictionaries.Version, err
+}
+
+// countClientKeys repeats CountStoredKeys while the range's dictionaries change.
+func (s *Scanner) countClientKeys(ctx context.Context, rangeID topology.RangeID, barrier replica.StoreBarrier) (int64, error) {
+	for {
+		storedIndex := barrier.GetStoredIndex()
+		if keyCount, dictionaryVersion, err := CountStoredKeys(s.Store, s.Node.GetCluster(), rangeID); err != nil || dictionaryVersion <= storedIndex {
+			return keyCount, err
+		}
+		if isValid, _ := barrier.GetState(); !isValid || ctx.Err() != nil {
+			return 0, fmt.Errorf("node %s has not stored the latest dictionaries of range %d", s.Self.Name, rangeID)
+		}
+		time.Sleep(barrierPollInterval)
+	}
 }

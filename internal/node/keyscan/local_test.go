@@ -154,7 +154,7 @@ func TestKeyScanReadKeepsKeyThatIsOverwrittenAfterItsBarrier(t *testing.T) {
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()
-			err := reader.readRange(ctx, 0, func(passed rangelog.Seal) error {
+			err := reader.readRange(ctx, 0, func(_ replica.StoreBarrier, passed rangelog.Seal) error {
 				expiredCount, err := n.CountExpiredKeys(0, passed.Until, passed.Index)
 				require.Zero(t, expiredCount)
 				return err

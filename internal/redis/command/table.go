@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/base/keyvalue"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/storage"
@@ -212,6 +213,11 @@ func FindSpec(name []byte) *Spec {
 // MembershipKey holds the cluster's membership record. Only the node itself may use it, through Parse.
 const MembershipKey = "\x00leasekv:membership"
 
+// IsReservedKey reports whether the stored key is hidden from clients.
+func IsReservedKey(key []byte) bool {
+	return string(key) == MembershipKey || string(key) == keyvalue.DictionaryKey
+}
+
 // Resolve returns the command that a client's arguments name, after checking their count, sizes and keys.
 func Resolve(arguments [][]byte) (*Spec, error) { return resolveCommand(arguments, true) }
 
@@ -252,6 +258,9 @@ func (s *Spec) checkArguments(arguments [][]byte, isFromClient bool) error {
 		}
 		if isFromClient && string(arguments[index]) == MembershipKey {
 			return Error("ERR the key is reserved for the cluster's membership")
+		}
+		if string(arguments[index]) == keyvalue.DictionaryKey {
+			return Error("ERR the key is reserved for compression dictionaries")
 		}
 	}
 	for _, argument := range arguments {

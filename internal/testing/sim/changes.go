@@ -161,6 +161,7 @@ func (r *changeReader) checkChanges(previous changestream.RangeCursor, changes [
 			r.failf("inconsistent-cut", "node %d sends %+v, expected a time of at least %v", r.source.node.id, change, minTime)
 		}
 		minTime = change.Time
+		r.checkStreamedDocument(change.Key, change.Value, change.Exists)
 	}
 	if previous.Index == r.Index && len(changes) == 0 {
 		return
@@ -216,12 +217,12 @@ func (r *changeReader) awaitProof(source *process, proof changeserver.Proof) {
 		r.schedule(r.leasePeriod/50, func() { r.awaitProof(source, proof) })
 	default:
 		source.callEngine(localSource, func() {
-			source.engine.GetEngine(r.Range).OpenSnapshot(r.Range, storage.Position{Term: r.Term, Index: r.Index}, func(opened replica.Snapshot) { r.readSnapshot(opened, proof) })
+			source.engine.GetEngine(r.Range).OpenSnapshot(r.Range, storage.Position{Term: r.Term, Index: r.Index}, func(opened replica.Snapshot) { r.readSnapshot(source, opened, proof) })
 		})
 	}
 }
 
-func (r *changeReader) readSnapshot(opened replica.Snapshot, proof changeserver.Proof) {
+func (r *changeReader) readSnapshot(source *process, opened replica.Snapshot, proof changeserver.Proof) {
 	var frame changestream.Frame
 	proof.DescribeSnapshot(&frame, opened)
 	if r.receiveRefusals(&frame); opened.Cursor == nil {
@@ -231,7 +232,8 @@ func (r *changeReader) readSnapshot(opened replica.Snapshot, proof changeserver.
 	r.result.Counts[chooseValue(opened.IsIncremental, "incremental stream snapshot", "whole stream snapshot")]++
 	records := map[string]changestream.Record{}
 	for write, isValid, err := opened.Cursor.Next(); isValid || err != nil; write, isValid, err = opened.Cursor.Next() {
-		if r.requireNoError(err); r.keysByName[string(write.Key)] != nil {
+		r.requireNoError(err)
+		if r.checkSnapshotDocument(source, r.Range, write); r.keysByName[string(write.Key)] != nil {
 			write.Value = slices.Clone(write.Value)
 			records[string(write.Key)], err = changeserver.ConvertSnapshotWrite(opened, write)
 			r.requireNoError(err)

@@ -122,6 +122,7 @@ func (o observedStore) Apply(updates []storage.Update) error {
 			return err
 		}
 		proposed = s.recordUpdate(o.process, update, proposed)
+		s.checkStoredDictionaries(o.process.node, update)
 		s.probeReads(o.process)
 		if s.recordAppliedState(o.process.node, update) || update.Clear || update.Metadata != nil {
 			s.checkUsableCopies(update.Range)

@@ -126,7 +126,7 @@ func (s *simulation) startNode(n *node) {
 	engines, err := replica.NewEngineSet(replica.Options{
 		NodeID: n.id, Cluster: p.cluster, LeasePeriod: cmp.Or(s.editedLeasePeriod, s.leasePeriod), Visibility: s.visibility, MemoryBytes: s.memoryBytes, MaxBatchBytes: s.maxBatchBytes,
 		CheckpointInterval: s.checkpointInterval, DigestInterval: s.digestInterval, OmitsPauseMargin: s.omitsPauseMargin, SiteAsymmetries: s.statedAsymmetries, LeaderSites: s.leaderSites,
-		Clock: p, Random: rand.New(&processRandom{rand.NewPCG(s.random.Uint64(), 0), s.hasEqualNonces}),
+		Clock: p, Random: rand.New(&processRandom{rand.NewPCG(s.random.Uint64(), 0), s.hasEqualNonces}), DictionarySampleCount: chooseValue(s.hasDocuments, documentSampleCount, 0),
 		DiskLedger: &n.diskLedger, Host: p, PolicyOverride: p.overridePolicy, ColdKeyOverride: s.overrideColdKey, Logger: slog.New(probingHandler{handler, p}),
 		Changes: p.changes, Store: observedStore{n.disk.store, p}, Log: &p.log, IsLogRolledBack: n.disk.isRolledBack, IsLogCopied: n.disk.isCopy, Settings: n.disk.settings,
 	}, max(s.shardCount, 1), func(options *replica.Options) {

@@ -61,6 +61,8 @@ type settings struct {
 	hasSealedKeys bool
 	// startsAtVersion8 keeps the forms of cluster version 9 off until finishUpgrade, which a random run calls during its faults.
 	startsAtVersion8 bool
+	// hasDocuments enables compression. The second scan that finds a dictionary unused deletes it.
+	hasDocuments bool
 	// hasEqualNonces gives every process the same nonce in its terms, which otherwise happens once in 16 million pairs.
 	hasEqualNonces bool
 	// exceedsAssumptions lets any number of disks lose data. The checks of reads and writes then start again on new keys.

@@ -53,6 +53,7 @@ type simulation struct {
 	copyCheckState
 	network
 	workload
+	documentState
 	faultState
 	clockFaultState
 	clockUncertainties clockUncertainties

@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/leasekv/leasekv/internal/base/keyvalue"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/lease"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/compression"
+)
+
+// After every entry of a range's log, the record of dictionaryKey has the dictionary of each compressed record.
+// An ID is a hash of the content, so a reader may take a dictionary from any version of that record.
+
+var (
+	dictionaryKey     = []byte(keyvalue.DictionaryKey)
+	dictionaryKeyHash = rangelog.HashKey(dictionaryKey)
+
+	errDictionariesChanged = errors.New("the range's dictionaries are newer than the view")
+)
+
+// cacheDictionaries follows a DictionaryEntry into the visible prefix.
+func (r *replica) cacheDictionaries(next *rangelog.Entry) {
+	e := r.engine
+	set, err := e.compression.registry.DecodeSet(next.Writes[0].Value)
+	if err != nil {
+		return // A read that needs one reports the error.
+	}
+	r.dictionaries.Store(&set)
+	if e.compression.candidate == nil { // Ranges that share a dictionary share its tables in the processor's cache.
+		e.compression.candidate = set.GetCurrent()
+	}
+}
+
+// decompressRecord is Set.Decompress for a record as of visibleIndex. It is safe for concurrent use.
+func (r *replica) decompressRecord(getRecord recordGetter, v *lease.View, visibleIndex uint64, record *storage.Record, buffer []byte) ([]byte, error) {
+	id, cached := compression.GetDictionaryID(record.Value), r.dictionaries.Load()
+	if cached != nil && cached.FindDictionary(id) != nil {
+		return cached.Decompress(record, buffer)
+	}
+	encoded := rangelog.FindRecord(v.Entries[:visibleIndex-v.StoredIndex], dictionaryKey, dictionaryKeyHash)
+	if encoded == nil {
+		stored, _, err := getRecord(r.engine.options.Store, r.id, dictionaryKey, nil)
+		if err != nil {
+			return buffer, err
+		}
+		encoded = &stored
+	}
+	set, err := r.engine.compression.registry.DecodeSet(encoded.Value)
+	if err != nil {
+		return buffer, fmt.Errorf("decode the dictionaries at index %d: %w", encoded.Version, err)
+	}
+	if set.FindDictionary(id) != nil {
+		r.dictionaries.CompareAndSwap(cached, &set)
+	} else if encoded.Version > visibleIndex || v.Generation == 0 || r.view.Load().Generation != v.Generation {
+		return buffer, errDictionariesChanged
+	}
+	return set.Decompress(record, buffer)
+}
+
+// DecompressRecord is Set.Decompress for a record that has been visible in the range. It returns compression.ErrUnknownDictionary if
+// the range has since deleted the dictionary. It may wait for the disk, and is safe for concurrent use.
+func (e *Engine) DecompressRecord(rangeID topology.RangeID, record *storage.Record, buffer []byte) ([]byte, error) {
+	r := e.replicas[rangeID].Load()
+	if r == nil {
+		return buffer, compression.ErrUnknownDictionary
+	}
+	v := r.view.Load()
+	return r.decompressRecord(storage.Store.TryGet, v, v.VisibleIndex, record, buffer)
+}
+
+// DecompressRecord is Engine.DecompressRecord for any range.
+func (s EngineSet) DecompressRecord(rangeID topology.RangeID, record *storage.Record, buffer []byte) ([]byte, error) {
+	return s.GetEngine(rangeID).DecompressRecord(rangeID, record, buffer)
+}

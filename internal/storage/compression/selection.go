@@ -1,0 +1,105 @@
+package compression
+
+import (
+	"bytes"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+)
+
+const (
+	// DefaultSampleCount gives a ratio within 1% of that of four times as many samples.
+	DefaultSampleCount = 512
+	maxSampleSize      = 4 << 10
+	// skipFactor is the ratio of skipped to examined values, which bounds the cost of training and of trials.
+	skipFactor = 64
+	// trialSizeFactor is the size of a trial's values, in multiples of the candidate's size.
+	trialSizeFactor = 2
+)
+
+// Sampler collects the values on which the next dictionary is trained.
+type Sampler struct {
+	samples      [][]byte
+	sampledTags  map[uint64]bool
+	skippedCount int // Still to be skipped.
+}
+
+// AddValue returns the samples once it has sampleCount of them. They have distinct hash tags, so that all keys of a card count as one.
+func (s *Sampler) AddValue(key, value []byte, sampleCount int) (samples [][]byte) {
+	if s.skippedCount > 0 {
+		s.skippedCount--
+		return nil
+	}
+	tag := xxh3.Hash(topology.GetHashTag(key))
+	if s.sampledTags[tag] {
+		return nil
+	}
+	if s.sampledTags == nil {
+		s.sampledTags = map[uint64]bool{}
+	}
+	s.sampledTags[tag], s.samples = true, append(s.samples, bytes.Clone(value[:min(len(value), maxSampleSize)]))
+	if len(s.samples) >= sampleCount {
+		samples, *s = s.samples, Sampler{skippedCount: skipFactor * sampleCount}
+	}
+	return samples
+}
+
+// getStoredSize returns the size of value after Compress. d may be nil.
+func (d *Dictionary) getStoredSize(value []byte) int {
+	if d != nil {
+		if compressed := d.Compress(value); compressed != nil {
+			return len(compressed)
+		}
+	}
+	return len(value)
+}
+
+// isImprovement requires a margin, because each further dictionary takes memory and cache at every holder.
+func isImprovement(candidateBytes, currentBytes int) bool { return candidateBytes <= currentBytes*9/10 }
+
+// TrainCandidate returns a dictionary that compresses samples clearly better than current, which may be nil, or else nil.
+func (r *Registry) TrainCandidate(samples [][]byte, current *Dictionary) *Dictionary {
+	candidate, err := r.InternDictionary(Train(samples))
+	if err != nil {
+		return nil
+	}
+	var candidateBytes, currentBytes int
+	for _, sample := range samples {
+		candidateBytes, currentBytes = candidateBytes+candidate.getStoredSize(sample), currentBytes+current.getStoredSize(sample)
+	}
+	if !isImprovement(candidateBytes, currentBytes) {
+		return nil
+	}
+	return candidate
+}
+
+// Trial compares a candidate with a range's current dictionary on the range's own values. A range with few values never finishes one.
+type Trial struct {
+	// Winner is a candidate that the range should adopt.
+	Winner *Dictionary
+
+	candidate                                *Dictionary
+	plainBytes, currentBytes, candidateBytes int
+	skippedBytes                             int // Still to be skipped.
+}
+
+// AddValue takes a value that the range stores in storedSize bytes, and reports whether it has compressed it.
+func (t *Trial) AddValue(candidate *Dictionary, value []byte, storedSize int) (isCompressed bool) {
+	if candidate != t.candidate {
+		*t = Trial{candidate: candidate}
+	}
+	if t.skippedBytes > 0 {
+		t.skippedBytes -= len(value)
+		return false
+	}
+	t.plainBytes, t.currentBytes, t.candidateBytes = t.plainBytes+len(value), t.currentBytes+storedSize, t.candidateBytes+candidate.getStoredSize(value)
+	if t.plainBytes >= trialSizeFactor*candidate.GetSize() {
+		next := Trial{candidate: candidate, skippedBytes: skipFactor * t.plainBytes}
+		if isImprovement(t.candidateBytes, t.currentBytes) {
+			next.Winner = candidate
+		}
+		*t = next
+	}
+	return true
+}
