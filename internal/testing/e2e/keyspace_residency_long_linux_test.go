@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -58,14 +59,16 @@ func runInOwnNetwork(t *testing.T) (isInside bool) {
 	return false
 }
 
-// packetEndpoint is a TCP or UDP port of the loopback interface.
+// packetEndpoint is a TCP or UDP socket on the loopback interface. Connections of different processes can share a local port.
 type packetEndpoint struct {
 	protocol byte
-	port     uint16
+	// remotePort is zero for a listener or an unconnected socket.
+	port, remotePort uint16
 }
 
 // markerCapture counts the packets with residencyMarker that each site's process sends or receives.
 type markerCapture struct {
+	t       *testing.T
 	cluster *devcluster.Cluster
 	// sitesByEndpoint has "" for a socket of a client.
 	sitesByEndpoint    map[packetEndpoint]string
@@ -77,7 +80,7 @@ func startCapture(t *testing.T, cluster *devcluster.Cluster) func() map[string]i
 	descriptor, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, int(binary.NativeEndian.Uint16([]byte{unix.ETH_P_IP >> 8, 0})))
 	require.NoError(t, err)
 	require.NoError(t, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 256<<20))
-	socket, capture := os.NewFile(uintptr(descriptor), "capture"), &markerCapture{cluster, map[packetEndpoint]string{}, map[string]int{}}
+	socket, capture := os.NewFile(uintptr(descriptor), "capture"), &markerCapture{t, cluster, map[packetEndpoint]string{}, map[string]int{}}
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		buffer := make([]byte, 1<<17)
@@ -98,7 +101,8 @@ func startCapture(t *testing.T, cluster *devcluster.Cluster) func() map[string]i
 func (c *markerCapture) inspectPacket(packet []byte) {
 	const protocolOffset, tcpFlagsOffset, synFlag = 9, 13, 2
 	protocol, segment := packet[protocolOffset], packet[packet[0]&0xf*4:]
-	source, destination := packetEndpoint{protocol, binary.BigEndian.Uint16(segment)}, packetEndpoint{protocol, binary.BigEndian.Uint16(segment[2:])}
+	source := packetEndpoint{protocol, binary.BigEndian.Uint16(segment), binary.BigEndian.Uint16(segment[2:])}
+	destination := packetEndpoint{protocol, source.remotePort, source.port}
 	if protocol == unix.IPPROTO_TCP && segment[tcpFlagsOffset] == synFlag { // Another process may have had the port.
 		delete(c.sitesByEndpoint, source)
 	}
@@ -110,7 +114,10 @@ func (c *markerCapture) inspectPacket(packet []byte) {
 			c.sitesByEndpoint[endpoint] = ""
 			c.findSocketOwners()
 		}
-		c.packetCountsBySite[c.sitesByEndpoint[endpoint]]++
+		site := cmp.Or(c.sitesByEndpoint[endpoint], c.sitesByEndpoint[packetEndpoint{protocol, endpoint.port, 0}])
+		if c.packetCountsBySite[site]++; site != "" && !slices.Contains(indiaSites, site) && c.packetCountsBySite[site] <= 3 {
+			c.t.Logf("site %s has socket %+v of a packet from port %d: %.600q", site, endpoint, source.port, segment)
+		}
 	}
 }
 
@@ -130,18 +137,18 @@ func (c *markerCapture) findSocketOwners() {
 			}
 		}
 	}
-	addSocket := func(protocol byte, port, inode uint64) {
+	addSocket := func(protocol byte, port, remotePort, inode uint64) {
 		if site, isFound := sitesByTarget[fmt.Sprintf("socket:[%d]", inode)]; isFound {
-			c.sitesByEndpoint[packetEndpoint{protocol, uint16(port)}] = site
+			c.sitesByEndpoint[packetEndpoint{protocol, uint16(port), uint16(remotePort)}] = site
 		}
 	}
 	streams, _ := system.NetTCP() //nolint:staticcheck // Its replacement needs another module.
 	for _, socket := range streams {
-		addSocket(unix.IPPROTO_TCP, socket.LocalPort, socket.Inode)
+		addSocket(unix.IPPROTO_TCP, socket.LocalPort, socket.RemPort, socket.Inode)
 	}
 	datagrams, _ := system.NetUDP()
 	for _, socket := range datagrams {
-		addSocket(unix.IPPROTO_UDP, socket.LocalPort, socket.Inode)
+		addSocket(unix.IPPROTO_UDP, socket.LocalPort, socket.RemPort, socket.Inode)
 	}
 }
 
