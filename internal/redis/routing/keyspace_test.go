@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -75,4 +76,26 @@ func TestNodeWithoutGlobalVotersStaysFirstForItsKeyspace(t *testing.T) {
 		}), errCannotServe)
 		require.Equal(t, expectedSites, [2]string{listTriedSites(router, NewSlot(0, 0)), listTriedSites(router, NewSlot(1, 0))})
 	}
+}
+
+func TestRegionalWriteWaitsForNoGlobalReply(t *testing.T) {
+	globalWrites, release := make(chan struct{}, maxWriteLinkCount), make(chan struct{})
+	var writeCount atomic.Int64
+	cluster := routingtest.StartCluster(t, func(routingtest.Request) string {
+		if writeCount.Add(1) <= maxWriteLinkCount {
+			globalWrites <- struct{}{}
+			<-release
+		}
+		return "+OK\r\n"
+	}, "a-0")
+	writer := startWriter(t, cluster, time.Minute)
+	defer close(release)
+	writer.router.recordAnswer(slotmap.Routes{Site: "a", Keyspaces: []slotmap.KeyspaceRoute{
+		{Keyspace: topology.Keyspace{Name: "india", Prefix: "in:", Sites: []string{"a"}}},
+	}}, time.Millisecond)
+	for range maxWriteLinkCount {
+		startWrite(writer, ResendNever, Write{})
+		<-globalWrites
+	}
+	require.NoError(t, <-startWrite(writer, ResendNever, Write{Slot: NewSlot(1, 0)}).done)
 }

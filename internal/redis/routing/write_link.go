@@ -18,7 +18,7 @@ var errDeadlineNotEnforced = errors.New("the cluster does not enforce the deadli
 
 // writeLink is a pipelined connection for writes.
 type writeLink struct {
-	poolKey
+	writeLinkKey
 	writer *Writer
 	ctx    context.Context
 	cancel context.CancelFunc

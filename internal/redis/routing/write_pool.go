@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 const (
@@ -24,6 +26,12 @@ const (
 )
 
 var errNodeDown = errors.New("the node fails its health check")
+
+// writeLinkKey separates the keyspaces, because a link's replies keep their order, and a regional write is much faster than a global one.
+type writeLinkKey struct {
+	poolKey
+	keyspace topology.KeyspaceID
+}
 
 // Reservation is a connection for the writes of one caller, who needs its state, such as watched keys.
 type Reservation struct {
@@ -90,7 +98,7 @@ func (w *Writer) selectLinkOfAnySite(write *Write) (selected *writeLink) {
 
 // getLink returns the least busy link to target. It opens another if none is idle.
 func (w *Writer) getLink(write *Write, target *Node) (selected *writeLink) {
-	key := poolKey{write.Identity, target}
+	key := writeLinkKey{poolKey{write.Identity, target}, write.Slot.GetKeyspace()}
 	shared := make([]*writeLink, 0, maxWriteLinkCount)
 	for _, l := range w.links[key] {
 		if !l.isReserved {
@@ -113,8 +121,8 @@ func (w *Writer) getLink(write *Write, target *Node) (selected *writeLink) {
 	return selected
 }
 
-func (w *Writer) openLink(key poolKey) *writeLink {
-	l := &writeLink{poolKey: key, writer: w, wakeup: make(chan struct{}, 1), progressAt: readClock()}
+func (w *Writer) openLink(key writeLinkKey) *writeLink {
+	l := &writeLink{writeLinkKey: key, writer: w, wakeup: make(chan struct{}, 1), progressAt: readClock()}
 	l.ctx, l.cancel = context.WithCancel(w.ctx)
 	w.links[key] = append(w.links[key], l)
 	w.goroutines.Go(func() {
@@ -133,8 +141,8 @@ func (w *Writer) removeLink(l *writeLink, cause error) {
 	}
 	l.cancel()
 	l.failure = l.node.describeFailure(cause)
-	if w.links[l.poolKey] = slices.DeleteFunc(w.links[l.poolKey], func(other *writeLink) bool { return other == l }); len(w.links[l.poolKey]) == 0 {
-		delete(w.links, l.poolKey)
+	if w.links[l.writeLinkKey] = slices.DeleteFunc(w.links[l.writeLinkKey], func(other *writeLink) bool { return other == l }); len(w.links[l.writeLinkKey]) == 0 {
+		delete(w.links, l.writeLinkKey)
 	}
 	attempts := slices.Concat(l.inFlight, l.sorted, l.queue)
 	l.inFlight, l.sorted, l.queue = nil, nil, nil

@@ -37,7 +37,7 @@ type Writer struct {
 	// mutex also guards the state of each Write and writeLink. releaseMutex unlocks it.
 	mutex          sync.Mutex
 	isClosed       bool
-	links          map[poolKey][]*writeLink
+	links          map[writeLinkKey][]*writeLink
 	writes         map[*Write]struct{}
 	finishedWrites []finishedWrite // For releaseMutex.
 }
@@ -51,7 +51,7 @@ type finishedWrite struct {
 func NewWriter(router *Router, options WriterOptions) *Writer {
 	options.AttemptLifetime = cmp.Or(options.AttemptLifetime, protocol.AnswerTimeout)
 	options.AttemptLimiter = cmp.Or(options.AttemptLimiter, rate.NewLimiter(rate.Inf, 0))
-	w := &Writer{router: router, options: options, links: make(map[poolKey][]*writeLink), writes: make(map[*Write]struct{})}
+	w := &Writer{router: router, options: options, links: make(map[writeLinkKey][]*writeLink), writes: make(map[*Write]struct{})}
 	w.ctx, w.cancel = context.WithCancel(router.ctx)
 	w.goroutines.Go(w.maintainLinks)
 	return w
