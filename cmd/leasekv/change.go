@@ -30,9 +30,10 @@ type changeFlags struct {
 	IsJSON     bool   `name:"json" help:"Print one JSON object per line."`
 }
 
-// changeEvent is one line of output. It has Progress, NewNode or RemovedNode.
+// changeEvent is one line of output. It has Progress, Search, NewNode or RemovedNode.
 type changeEvent struct {
 	*membership.Progress
+	Search      string         `json:"search,omitempty"`
 	NewNode     *topology.Node `json:"new_node,omitempty"`
 	RemovedNode *topology.Node `json:"removed_node,omitempty"`
 	// RevocationStep accompanies RemovedNode in a cluster with TLS.
@@ -114,6 +115,8 @@ func (f *changeFlags) formatEvent(event changeEvent, configuration *config.Confi
 	case f.IsJSON:
 		encoded, _ := json.Marshal(event) // Every field is encodable.
 		return string(encoded)
+	case event.Search != "":
+		return event.Search
 	case event.NewNode != nil:
 		files, name := f.ConfigPath, event.NewNode.Name
 		if directory := configuration.CredentialsDirectory; directory != "" {

@@ -15,8 +15,10 @@ import (
 )
 
 type keyspaceCommand struct {
-	List keyspaceListCommand `cmd:"" help:"List the regional keyspaces."`
-	Set  keyspaceSetCommand  `cmd:"" help:"Change the sites, the voters or the forwarding of a keyspace."`
+	List   keyspaceListCommand   `cmd:"" help:"List the regional keyspaces."`
+	Create keyspaceCreateCommand `cmd:"" help:"Add a keyspace for a prefix that has no keys. Every node must run."`
+	Cancel keyspaceCancelCommand `cmd:"" help:"Release the prefix of an interrupted keyspace create."`
+	Set    keyspaceSetCommand    `cmd:"" help:"Change the sites, the voters or the forwarding of a keyspace."`
 }
 
 type keyspaceListCommand struct{ changeFlags }
@@ -38,8 +40,48 @@ func (c *keyspaceListCommand) Run(ctx context.Context, output io.Writer) error {
 		behavior := map[bool]string{false: "refuse", true: "forward"}[keyspace.AllowsForwarding]
 		rows = append(rows, []any{keyspace.Name, keyspace.Prefix, strings.Join(keyspace.Sites, ","), strings.Join(keyspace.VoterSites, ","), behavior})
 	}
-	_, err = fmt.Fprint(output, formatTable(rows))
+	text := formatTable(rows)
+	if reservation := record.Cluster.Reservation; reservation != nil {
+		text += fmt.Sprintf("\nThe keys with prefix %q are refused until leasekv keyspace create finishes, or leasekv keyspace cancel is run.\n", reservation.Prefix)
+	}
+	_, err = fmt.Fprint(output, text)
 	return err
+}
+
+type keyspaceCreateCommand struct {
+	changeFlags
+	Definition       string   `arg:"" name:"keyspace" help:"NAME=PREFIX@SITE,SITE,... as in india=in:@mumbai,chennai,delhi."`
+	VoterSites       []string `name:"voters" placeholder:"SITE" help:"Its voter sites (default: the first three or five)."`
+	AllowsForwarding bool     `name:"forwarding" help:"Let other sites forward its commands, so that keys and values pass through them."`
+}
+
+func (c *keyspaceCreateCommand) Run(ctx context.Context, output io.Writer) error {
+	entry, err := config.ParseKeyspace(c.Definition)
+	if err != nil {
+		return err
+	}
+	keyspace := topology.Keyspace{Name: entry.Name, Prefix: entry.Prefix, Sites: entry.Sites, VoterSites: entry.VoterSites, AllowsForwarding: c.AllowsForwarding}
+	if len(c.VoterSites) > 0 {
+		keyspace.VoterSites = c.VoterSites
+	}
+	configuration, err := config.Load(c.ConfigPath)
+	if err != nil {
+		return err
+	}
+	creator := membership.KeyspaceCreator{
+		Client:     membership.NewClient(configuration),
+		RunRequest: func(request membership.Request) error { return c.runRequest(ctx, output, request) },
+		ReportStep: func(description string) {
+			fmt.Fprintln(output, c.formatEvent(changeEvent{Search: description}, configuration))
+		},
+	}
+	return creator.CreateKeyspace(ctx, keyspace)
+}
+
+type keyspaceCancelCommand struct{ changeFlags }
+
+func (c *keyspaceCancelCommand) Run(ctx context.Context, output io.Writer) error {
+	return c.runRequest(ctx, output, membership.NewCancellation())
 }
 
 type keyspaceSetCommand struct {

@@ -16,7 +16,9 @@ func (s *server) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.
 	if s.isRemoved.Load() {
 		return clock.Interval{}, false
 	}
-	return s.getEngines().ReadLocal(s.GetCluster().LocateHashedKeys(slot, keys), keys, records, buffer)
+	cluster := s.GetCluster()
+	now, isServed := s.getEngines().ReadLocal(cluster.LocateHashedKeys(slot, keys), keys, records, buffer)
+	return now, isServed && s.hasSameKeyspaces(cluster)
 }
 
 // ReadCached implements resp.Backend.
@@ -24,8 +26,15 @@ func (s *server) ReadCached(slot topology.Slot, keys [][]byte, records []storage
 	if s.isRemoved.Load() {
 		return clock.Interval{}, false
 	}
-	rangeID := s.GetCluster().LocateHashedKeys(slot, keys)
-	return s.getEngines().GetEngine(rangeID).ReadCached(rangeID, keys, records, buffer)
+	cluster := s.GetCluster()
+	rangeID := cluster.LocateHashedKeys(slot, keys)
+	now, isServed := s.getEngines().GetEngine(rangeID).ReadCached(rangeID, keys, records, buffer)
+	return now, isServed && s.hasSameKeyspaces(cluster)
+}
+
+// hasSameKeyspaces follows a read under cluster, whose lease may be from after the adoption of a keyspace (rule R13).
+func (s *server) hasSameKeyspaces(cluster *topology.Cluster) bool {
+	return len(s.GetCluster().Keyspaces) == len(cluster.Keyspaces)
 }
 
 // GetClockWait implements resp.Backend.

@@ -41,7 +41,7 @@ func (s *server) openChangeHistory() (func() error, error) {
 	if err != nil {
 		return nil, fmt.Errorf("allocate the change history: %w", err)
 	}
-	s.changes = changeHistory{changelog.NewLog(s.GetCluster().CountAllRanges(), memory, archive), archive}
+	s.changes = changeHistory{changelog.NewLog(topology.SlotCount, memory, archive), archive}
 	return func() error { return unix.Munmap(memory) }, nil
 }
 

@@ -24,6 +24,7 @@ const stopNoticePeriod = 750 * time.Millisecond
 func (s *server) createClientServer() (func() error, error) {
 	scanner := &keyscan.Scanner{Node: s, Self: s.self, Store: s.store, Connector: s.getConnector()}
 	s.adminRoutes = append(s.adminRoutes, scanner.ListRoutes()...)
+	s.adminRoutes = append(s.adminRoutes, s.newPrefixSearchRoute(scanner))
 	options := resp.Options{
 		NodeID: s.self.ID, Site: s.self.Site, Version: s.options.Version, KeyScanner: keyscan.NewLimitedScanner(scanner, s.getMaxUntrustedConnections()/2), RecordLocalRead: s.latencies.reads.Record,
 		MaxTotalMemory: int(s.capacity.limits.GetScalableMemoryBytes() / 8), MaxConnections: int(s.capacity.limits.GetBaseMemoryBytes() / memoryPerConnection),

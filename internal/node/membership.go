@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -160,6 +161,17 @@ func (s *server) executeOnMembership(ctx context.Context, name string, arguments
 	if err != nil {
 		return nil, err
 	}
+	reply, err := s.executeRequest(ctx, request)
+	if err != nil {
+		return nil, fmt.Errorf("%s of the membership: %w", name, err)
+	} else if bytes.Equal(reply, command.AppendNull(nil, protocol)) {
+		return nil, nil
+	}
+	return reply, nil
+}
+
+// executeRequest returns an error reply as an error.
+func (s *server) executeRequest(ctx context.Context, request *command.Request) ([]byte, error) {
 	replies := make(chan []byte, 1)
 	s.Submit(request, func(reply []byte, _ bool) { replies <- reply })
 	select {
@@ -167,9 +179,7 @@ func (s *server) executeOnMembership(ctx context.Context, name string, arguments
 		return nil, context.Cause(ctx)
 	case reply := <-replies:
 		if message, isError := bytes.CutPrefix(reply, []byte("-")); isError {
-			return nil, fmt.Errorf("%s of the membership: %s", name, bytes.TrimSpace(message))
-		} else if bytes.Equal(reply, command.AppendNull(nil, protocol)) {
-			return nil, nil
+			return nil, errors.New(string(bytes.TrimSpace(message)))
 		}
 		return reply, nil
 	}

@@ -162,10 +162,18 @@ func (s *server) SaveCluster(cluster *topology.Cluster) {
 	if !cluster.IsNewerThan(s.GetCluster()) {
 		return // Another shard has adopted it first.
 	}
+	hasNewKeyspace := len(cluster.Keyspaces) > len(s.GetCluster().Keyspaces)
+	if hasNewKeyspace && cluster.GetNode(s.self.ID) == nil {
+		return // It can start no engine. The peers report its removal.
+	}
 	s.logger.Info("adopted a configuration", "version", cluster.Version)
 	s.notifyShards(func(engine *replica.Engine) { engine.SetCluster(cluster) })
 	cluster = cluster.RaiseClusterVersion(s.GetCluster().ClusterVersion)
-	s.cluster.Store(cluster)
+	if !hasNewKeyspace {
+		s.cluster.Store(cluster)
+	} else if err := s.addKeyspaceEngines(cluster); err != nil {
+		s.Fail(err)
+	}
 	s.transport.SetCluster(cluster)
 	s.work.QueueSync(func() error {
 		s.writeChangeMarker()

@@ -65,7 +65,7 @@ func (s *server) resumeRanges(ctx context.Context, resumptions []forcedrecovery.
 
 // storeCluster returns once the node durably has cluster, or a configuration of at least that rank.
 func (s *server) storeCluster(ctx context.Context, cluster *topology.Cluster) error {
-	if rangeCount := s.GetCluster().RangeCount; cluster == nil || cluster.RangeCount != rangeCount || !cluster.HasSameKeyspaces(s.GetCluster()) || cluster.GetNode(s.self.ID) == nil {
+	if rangeCount := s.GetCluster().RangeCount; cluster == nil || cluster.RangeCount != rangeCount || !cluster.ExtendsKeyspaces(s.GetCluster()) || cluster.GetNode(s.self.ID) == nil {
 		return fmt.Errorf("expected a configuration with range_count %d, this node's keyspaces and node ID %d", rangeCount, s.self.ID)
 	}
 	return s.awaitShards(ctx, func(engine *replica.Engine, done func()) {

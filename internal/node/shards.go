@@ -63,9 +63,13 @@ func (s *server) openShards() (func() error, error) {
 	}, nil
 }
 
-func (s *server) startShards() (err error) {
+func newRandom() *rand.Rand {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
+	return rand.New(rand.NewChaCha8(seed))
+}
+
+func (s *server) startShards() (err error) {
 	cluster, settings := s.GetCluster(), s.options.Config
 	leaderRangeCount := max(1, cluster.RangeCount/len(cluster.GetVoters(0))/len(cluster.GetSiteNodes(s.self.Site)))
 	s.writeChangeMarker()
@@ -79,23 +83,11 @@ func (s *server) startShards() (err error) {
 		MemoryBytes: s.capacity.limits.GetScalableMemoryBytes(), CheckpointInterval: checkpointInterval, DigestInterval: digestPeriod / time.Duration(leaderRangeCount),
 		DictionarySampleCount: compression.DefaultSampleCount, UnusedDictionaryRetention: changelog.MaxRetention,
 		SiteAsymmetries: settings.Clock.SiteAsymmetries, HasDelayedReads: s.readDelay.hasDelayedReads,
-		Clock: s.clock, Random: rand.New(rand.NewChaCha8(seed)), Logger: s.logger,
+		Clock: s.clock, Random: newRandom(), Logger: s.logger,
 		Store: limitedStore{s.store, &s.capacity}, Log: s.work.Log, DiskLedger: &s.capacity.ledger,
 		Changes: s.changes.log, IsLogRolledBack: s.log.GetVerdict() > wal.CounterMissing, IsLogCopied: s.log.IsCopy(),
-	}, s.directory.GetShardCount(), func(options *replica.Options) {
-		d := runner.NewDriver(options)
-		shards.drivers = append(shards.drivers, d)
-		options.Network, options.Host = s.transport.GetShardNetwork(options.Shard), shardHost{s, d}
-	})
-	for index, d := range shards.drivers {
-		if err == nil {
-			err = d.AttachEngine(shards.engines[index])
-		}
-	}
-	if err != nil {
-		for _, d := range shards.drivers {
-			d.AbortStart()
-		}
+	}, s.directory.GetShardCount(), func(options *replica.Options) { s.connectShard(shards, options) })
+	if err := shards.attachEngines(0, err); err != nil {
 		return err
 	}
 	s.shards.Store(shards)
@@ -105,9 +97,28 @@ func (s *server) startShards() (err error) {
 	return nil
 }
 
+func (s *server) connectShard(shards *shardSet, options *replica.Options) {
+	d := runner.NewDriver(options)
+	shards.drivers = append(shards.drivers, d)
+	options.Network, options.Host = s.transport.GetShardNetwork(options.Shard), shardHost{s, d}
+}
+
+// attachEngines takes the error of the engines' creation. After any error it ends the drivers from firstIndex on.
+func (s *shardSet) attachEngines(firstIndex int, err error) error {
+	for index := firstIndex; index < len(s.drivers) && err == nil; index++ {
+		err = s.drivers[index].AttachEngine(s.engines[index])
+	}
+	if err != nil {
+		for _, d := range s.drivers[firstIndex:] {
+			d.AbortStart()
+		}
+	}
+	return err
+}
+
 func (s *server) haltShards() {
-	for _, d := range s.shards.Load().drivers {
-		d.Halt()
+	for index := 0; index < len(s.shards.Load().drivers); index++ { // Until its halt, an engine can adopt a keyspace.
+		s.shards.Load().drivers[index].Halt()
 	}
 }
 

@@ -160,10 +160,11 @@ func (c *Config) SelectCluster(stored *topology.Cluster) (selected *topology.Clu
 	if stored.RangeCount != c.Cluster.RangeCount {
 		return nil, false, fmt.Errorf("range_count is %d, but the cluster was created with %d", c.Cluster.RangeCount, stored.RangeCount)
 	}
-	if !stored.HasSameKeyspaces(c.Cluster) {
-		return nil, false, fmt.Errorf("keyspaces is %+v, but the cluster was created with %+v; names and prefixes cannot change", c.file.Keyspaces, listKeyspaceEntries(stored))
+	isFileNewer := c.Cluster.IsNewerThan(stored) && c.file.Membership != nil
+	if isFileNewer && !c.Cluster.ExtendsKeyspaces(stored) || !isFileNewer && !stored.ExtendsKeyspaces(c.Cluster) {
+		return nil, false, fmt.Errorf("keyspaces is %+v, but the cluster has %+v; only leasekv keyspace can change them", c.file.Keyspaces, listKeyspaceEntries(stored))
 	}
-	if c.Cluster.IsNewerThan(stored) && c.file.Membership != nil {
+	if isFileNewer {
 		// With the edited addresses, one rank would have two tables.
 		selected, err = c.file.decodeMembership()
 		return selected, false, err

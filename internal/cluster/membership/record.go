@@ -151,8 +151,8 @@ func (r *Record) CheckSuccessor(next *Record) error {
 		return fmt.Errorf("revision %d was derived from another membership than the current revision %d", next.Revision, r.Revision)
 	}
 	current, proposed := r.Cluster, next.Cluster
-	if !proposed.HasSameKeyspaces(current) {
-		return fmt.Errorf("%w: version %d has other keyspaces than version %d", admin.ErrForbidden, proposed.Version, current.Version)
+	if !proposed.ExtendsKeyspaces(current) {
+		return fmt.Errorf("%w: version %d lacks keyspaces of version %d", admin.ErrForbidden, proposed.Version, current.Version)
 	}
 	if proposed.RangeCount != current.RangeCount || !proposed.IsNewerThan(current) && proposed.GetID() != current.GetID() {
 		return fmt.Errorf("version %d with %d ranges cannot follow version %d with %d ranges",

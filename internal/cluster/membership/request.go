@@ -70,6 +70,10 @@ func NewChange(command string, getTarget func(*topology.Cluster) (*topology.Clus
 	}}
 }
 
+func (c *Change) newBusyError() error {
+	return fmt.Errorf("%q is in progress; wait for it with leasekv node resume, or undo it with leasekv node abort", c.Commands[0])
+}
+
 // deriveTarget fails during a change, unless that is an abort that waits for failed nodes, and the target takes ranges or
 // votes from each of them. Such a target adds no node, because the aborted change may have used its ID.
 func (r *Record) deriveTarget(getTarget func(*topology.Cluster) (*topology.Cluster, error), isDown func(topology.NodeID) bool) (*topology.Cluster, error) {
@@ -78,7 +82,7 @@ func (r *Record) deriveTarget(getTarget func(*topology.Cluster) (*topology.Clust
 		return getTarget(r.Cluster)
 	}
 	if change.Commands[0] != abortCommand || !slices.ContainsFunc(change.RequiredNodes, isDown) {
-		return nil, fmt.Errorf("%q is in progress; wait for it with leasekv node resume, or undo it with leasekv node abort", change.Commands[0])
+		return nil, change.newBusyError()
 	}
 	target, err := getTarget(change.Target)
 	if err != nil {
@@ -115,6 +119,9 @@ func NewAbort() Request {
 			return nil, errors.New("no membership change is in progress")
 		}
 		change := *record.Change
+		if change.Step == stepKeyspace {
+			return nil, errors.New("the nodes have the change, which cannot be undone; finish it with leasekv node resume")
+		}
 		if change.Step == topology.StepRemove {
 			return nil, errors.New("the change has removed its nodes, whose IDs cannot return; finish it with leasekv node resume")
 		}

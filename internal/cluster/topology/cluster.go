@@ -56,6 +56,10 @@ type Cluster struct {
 	VoterIntervals []VoterInterval `json:"voter_intervals"`
 	// Keyspaces has the regional keyspaces. The index, name and prefix of each never change.
 	Keyspaces []Keyspace `json:"keyspaces,omitempty"`
+	// Reservation is nil unless a keyspace is being added.
+	Reservation *Reservation `json:"reservation,omitempty"`
+	// MinServingRank is the lowest rank of a configuration that refuses every key of a keyspace in the global one. The voters ignore a holder with a lower one.
+	MinServingRank uint64 `json:"min_serving_rank,omitempty"`
 	// LastNodeID is the highest ID that any version has used. It is zero in the first version.
 	LastNodeID NodeID `json:"last_node_id,omitempty"`
 	// DestroyedNodeIDs has the nodes that the operator has declared never to run again. A node that was only removed may not
@@ -96,7 +100,7 @@ func (c *Cluster) GetSiteNodes(site string) []NodeID { return c.nodesBySite[site
 // unknown, outside the range's keyspace or about to be removed. It does not allocate.
 func (c *Cluster) GetHolders(site string, rangeID RangeID) []NodeID {
 	intervals := c.HolderIntervals[site]
-	if len(intervals) == 0 || int(rangeID) >= c.RangeCount && !c.GetKeyspace(c.GetRangeKeyspace(rangeID)).HasSite(site) {
+	if len(intervals) == 0 || int(rangeID) >= c.RangeCount && (int(rangeID) >= c.CountAllRanges() || !c.GetKeyspace(c.GetRangeKeyspace(rangeID)).HasSite(site)) {
 		return nil
 	}
 	index, isFirst := slices.BinarySearchFunc(intervals, c.GetGlobalRange(rangeID), func(interval HolderInterval, target RangeID) int {

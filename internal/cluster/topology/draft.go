@@ -4,12 +4,14 @@ import "slices"
 
 // draft is a mutable copy of a Cluster, with one row per range instead of intervals.
 type draft struct {
-	base          *Cluster
-	copiesPerSite int
-	lastNodeID    NodeID
-	sites         []Site
-	nodes         []Node
-	keyspaces     []Keyspace // Their lists of sites are replaced and never modified.
+	base           *Cluster
+	copiesPerSite  int
+	lastNodeID     NodeID
+	sites          []Site
+	nodes          []Node
+	keyspaces      []Keyspace // Their lists of sites are replaced and never modified.
+	reservation    *Reservation
+	minServingRank uint64
 	// A row may be shared with base and with other rows, so it is replaced and never modified.
 	holders    map[string][][]NodeID
 	voterSites [][]string
@@ -18,7 +20,8 @@ type draft struct {
 func (c *Cluster) newDraft() *draft {
 	d := &draft{
 		base: c, copiesPerSite: c.CopiesPerSite, lastNodeID: c.GetNextNodeID() - 1, sites: slices.Clone(c.Sites), nodes: slices.Clone(c.Nodes),
-		holders: make(map[string][][]NodeID, len(c.Sites)), voterSites: make([][]string, c.RangeCount), keyspaces: clearFormerLayouts(c.Keyspaces),
+		holders: make(map[string][][]NodeID, len(c.Sites)), voterSites: make([][]string, c.RangeCount), keyspaces: clearKeyspaceHistory(c.Keyspaces),
+		reservation: c.Reservation, minServingRank: c.MinServingRank,
 	}
 	for _, site := range c.Sites {
 		d.holders[site.Name] = make([][]NodeID, c.RangeCount)
@@ -43,6 +46,7 @@ func (d *draft) buildCluster() (*Cluster, error) {
 		Version: d.base.Version + 1, Timestamp: d.base.Timestamp, RangeCount: d.base.RangeCount, CopiesPerSite: d.copiesPerSite, LastNodeID: d.lastNodeID,
 		Sites: slices.Clone(d.sites), Nodes: slices.Clone(d.nodes), HolderIntervals: make(map[string][]HolderInterval, len(d.sites)),
 		ClusterVersion: d.base.ClusterVersion, DestroyedNodeIDs: d.base.DestroyedNodeIDs, Keyspaces: slices.Clone(d.keyspaces),
+		Reservation: d.reservation, MinServingRank: d.minServingRank,
 	}
 	EndObsoleteReplacements(next.Sites)
 	for _, site := range d.sites {

@@ -55,6 +55,6 @@ func (c *Cluster) computeDigest() uint64 {
 	placement := *c
 	placement.Version, placement.Timestamp, placement.OperatorRank, placement.ClusterVersion = 0, 0, 0, 0
 	placement.DestroyedNodeIDs, placement.FormerLayout = nil, nil
-	placement.Keyspaces = clearFormerLayouts(c.Keyspaces)
+	placement.Keyspaces = clearKeyspaceHistory(c.Keyspaces)
 	return xxh3.Hash(placement.Encode())
 }

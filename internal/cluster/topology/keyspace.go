@@ -36,6 +36,8 @@ type Keyspace struct {
 	LeavingSites []string `json:"leaving_sites,omitempty"`
 	// AllowsForwarding lets other sites pass commands to the voters, instead of refusing them. They still store nothing.
 	AllowsForwarding bool `json:"forwarding,omitempty"`
+	// Founders has the processes that create the initial logs, if they are voters. Only the version that adds the keyspace has any.
+	Founders []string `json:"founders,omitempty"`
 	// FormerLayout is as in Cluster.
 	FormerLayout *SiteLayout `json:"former_layout,omitempty"`
 }
@@ -90,11 +92,15 @@ func (c *Cluster) FindKeyspace(name string) (KeyspaceID, error) {
 // LocateKeyspace returns the keyspace of key. It does not allocate.
 func (c *Cluster) LocateKeyspace(key []byte) KeyspaceID {
 	for index := range c.Keyspaces {
-		if prefix := c.Keyspaces[index].Prefix; len(key) >= len(prefix) && string(key[:len(prefix)]) == prefix {
+		if hasPrefix(key, c.Keyspaces[index].Prefix) {
 			return KeyspaceID(index + 1)
 		}
 	}
 	return GlobalKeyspace
+}
+
+func hasPrefix(key []byte, prefix string) bool {
+	return len(key) >= len(prefix) && string(key[:len(prefix)]) == prefix
 }
 
 // GetRangeKeyspace returns the keyspace that has the range.

@@ -8,7 +8,7 @@ import (
 
 // HasSameKeyspaces reports whether every key has the same keyspace in other.
 func (c *Cluster) HasSameKeyspaces(other *Cluster) bool {
-	return slices.EqualFunc(c.Keyspaces, other.Keyspaces, func(left, right Keyspace) bool { return left.Name == right.Name && left.Prefix == right.Prefix })
+	return len(c.Keyspaces) == len(other.Keyspaces) && c.ExtendsKeyspaces(other)
 }
 
 // ListChangedKeyspaces returns GlobalKeyspace, which stores the membership, and each keyspace whose sites, voters, forwarding or holders
@@ -83,10 +83,11 @@ func (d *draft) removeDestroyedSites(keyspace *Keyspace, unreachable []NodeID) e
 	return nil
 }
 
-func clearFormerLayouts(keyspaces []Keyspace) []Keyspace {
+// clearKeyspaceHistory returns a copy without the fields that are no part of the placement.
+func clearKeyspaceHistory(keyspaces []Keyspace) []Keyspace {
 	keyspaces = slices.Clone(keyspaces)
 	for index := range keyspaces {
-		keyspaces[index].FormerLayout = nil
+		keyspaces[index].FormerLayout, keyspaces[index].Founders = nil, nil
 	}
 	return keyspaces
 }

@@ -93,3 +93,20 @@ func TestRemovalsKeepTheVotersOfKeyspaceAmongItsSites(t *testing.T) {
 	_, err = next.RemoveDestroyedNodes(next.GetSiteNodes("s5"), nil)
 	require.ErrorContains(t, err, `no site of keyspace "india" would remain`)
 }
+
+func TestKeyspaceIsAddedOnlyUnderTheReservationThatWasSearched(t *testing.T) {
+	keyspace := Keyspace{Name: "europe", Prefix: "eu:", Sites: []string{"s0"}, VoterSites: []string{"s0"}}
+	searched := requireCluster(t)(buildRegionalCluster(t).ReservePrefix(keyspace, "first"))
+	_, err := searched.ReservePrefix(Keyspace{Name: "other", Prefix: "x", Sites: keyspace.Sites}, "other")
+	require.ErrorContains(t, err, `prefix "eu:" is being created`)
+	repeated := requireCluster(t)(requireCluster(t)(searched.CancelReservation()).ReservePrefix(keyspace, "second"))
+	_, err = repeated.AddKeyspace(keyspace, searched, nil)
+	require.ErrorContains(t, err, "has ended the reservation")
+
+	enforced := requireCluster(t)(requireCluster(t)(searched.DrainNode("s0-1")).EnforceReservation(searched))
+	added := requireCluster(t)(enforced.AddKeyspace(keyspace, searched, []string{"process"}))
+	require.True(t, added.Reservation == nil && added.ExtendsKeyspaces(searched) && !searched.ExtendsKeyspaces(added))
+	later := requireCluster(t)(added.DrainNode("s1-1"))
+	require.Equal(t, searched.GetID().Rank, later.MinServingRank)
+	require.Empty(t, later.Keyspaces[1].Founders, "the initial logs would have other voters")
+}

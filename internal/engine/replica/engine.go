@@ -133,6 +133,7 @@ type Options struct {
 // After any call or batch of calls, and after the delay that it last returned, the caller calls Advance.
 type Engine struct {
 	options   Options
+	template  *engineTemplate // Nil except in the first of an EngineSet.
 	timing    policy.Timing
 	processID rangelog.ProcessID
 	cluster   *topology.Cluster // The view of the shard's keyspace.

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
@@ -31,18 +32,27 @@ func NewEngineSet(options Options, shardCount int, connectShard func(*Options)) 
 	if stored.logs, err = options.Log.LoadRanges(); err != nil {
 		return nil, fmt.Errorf("load Raft logs: %w", err)
 	}
-	shards := options.Cluster.ListShards(shardCount)
-	engines := make(EngineSet, len(shards))
+	engines, err := EngineSet{}.appendEngines(options, shardCount, stored, connectShard)
+	if err == nil {
+		engines[0].template = newEngineTemplate(options, shardCount, stored)
+	}
+	return engines, err
+}
+
+// appendEngines does not modify s.
+func (s EngineSet) appendEngines(options Options, shardCount int, stored storedRanges, connectShard func(*Options)) (EngineSet, error) {
 	options.MemoryBytes /= int64(shardCount + options.countServedKeyspaces())
-	for index, shard := range shards {
+	for _, shard := range options.Cluster.ListShards(shardCount)[len(s):] {
 		divided := options.selectShard(shard)
 		connectShard(&divided)
-		if engines[index], err = newEngine(divided, stored); err != nil {
+		e, err := newEngine(divided, stored)
+		if err != nil {
 			return nil, err
 		}
-		engines[index].confirmation.tracker.MarkPending()
+		e.confirmation.tracker.MarkPending()
+		s = append(slices.Clip(s), e)
 	}
-	return engines, nil
+	return s, nil
 }
 
 // countServedKeyspaces returns the number of regional keyspaces whose engines use memory at this node.
@@ -95,9 +105,9 @@ func (s EngineSet) SelectKeyspace(id topology.KeyspaceID) EngineSet {
 // GetEngine returns the engine that has the range.
 func (s EngineSet) GetEngine(rangeID topology.RangeID) *Engine { return s[s.LocateEngine(rangeID)] }
 
-// locateRequest returns the range of the request's keys, which is the same in every configuration. It is safe for concurrent use.
+// locateRequest returns the engine's range with the request's slot, whatever the keyspace of its keys. It is safe for concurrent use.
 func (e *Engine) locateRequest(request *command.Request) topology.RangeID {
-	return e.options.Cluster.LocateHashedKeys(request.Slot, request.Keys)
+	return e.options.Shard.StartRange + request.Slot.GetRange(e.options.Cluster.RangeCount)
 }
 
 // ReadLocal is Engine.ReadLocal for any range.

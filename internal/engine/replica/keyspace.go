@@ -26,7 +26,11 @@ func (e *Engine) isOutsideKeyspace() bool {
 
 // checkResidency returns an error reply unless the keys of request share a keyspace that this site may serve.
 func (e *Engine) checkResidency(request *command.Request) error {
-	return residency.CheckRequest(e.cluster, e.site, request.Keys)
+	err := residency.CheckRequest(e.cluster, e.site, request.Keys)
+	if err == nil && e.hasForeignKey(request) { // The caller has chosen this engine under an earlier configuration.
+		return residency.ErrKeyspaceInCreation
+	}
+	return err
 }
 
 // residentNetwork is the network of a regional keyspace's engine. It drops the messages that may have keys or values

@@ -312,6 +312,7 @@ func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time
 	position := v.getNextPosition(batch)
 	now, when := v.applySeals(p, records, e.scheduleWrite(v.leader, p, lead))
 	outcome, when := e.evaluateScheduled(request, records, now, when, position.Index)
+	e.refuseForeignKeys(request, &outcome, &when)
 	v.limitGrowth(request, records, &outcome, &when)
 	p.evaluationWork = decodingWork + outcome.Work + v.compressWrites(p, outcome.Writes, position.Index)
 	v.limitSpace(p, &outcome, &when)

@@ -234,6 +234,10 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 		e.resetVoterStream(p, request.Token)
 		return
 	}
+	if e.isHolderOutdated(s) {
+		e.closeVoterStream(p)
+		return
+	}
 	s.lastRequestAt, s.stallEndsAt = e.clock.now, min(s.stallEndsAt, e.getLastArrivalTime(s, e.clock.now))
 	// This request may have passed Raft messages that were queued before it.
 	if len(s.feed.heldReplicas) == 0 && !e.hasBacklog() {

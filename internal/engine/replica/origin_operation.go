@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
@@ -198,7 +199,9 @@ func (op *operation) finish(reply []byte, result message.Outcome) {
 		e.origin.operationBytes -= op.getMemorySize()
 		op.leaveWindow()
 		if op.request.IsReadOnly {
-			e.recordReadTime(op)
+			if e.recordReadTime(op); e.hasForeignKey(op.request) { // It may have waited for the configuration.
+				reply, result = slices.Clone(replyKeyspaceChanged), message.Refused
+			}
 		}
 		done(reply, result)
 	}

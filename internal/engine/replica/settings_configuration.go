@@ -11,7 +11,7 @@ import (
 
 // SetCluster adopts a configuration if it is newer. It then spreads to the other nodes along the lease streams.
 func (e *Engine) SetCluster(cluster *topology.Cluster) {
-	if !cluster.IsNewerThan(e.cluster) || cluster.RangeCount != e.cluster.RangeCount || !cluster.HasSameKeyspaces(e.cluster) {
+	if !cluster.IsNewerThan(e.cluster) || cluster.RangeCount != e.cluster.RangeCount || !cluster.ExtendsKeyspaces(e.cluster) {
 		return
 	}
 	if cluster.Version <= e.cluster.Version {
@@ -21,6 +21,7 @@ func (e *Engine) SetCluster(cluster *topology.Cluster) {
 	e.selectKeyspace(cluster)
 	e.options.Host.SaveCluster(cluster)
 	e.applyPlacement()
+	e.reportReservation()
 	e.applyLeaderSites()
 }
 

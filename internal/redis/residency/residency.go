@@ -12,6 +12,9 @@ import (
 
 // The errors name no key, because they reach logs at other sites.
 
+// ErrKeyspaceInCreation refuses a key of a topology.Reservation.
+const ErrKeyspaceInCreation protocol.Error = "TRYAGAIN a keyspace is being created for the key's prefix"
+
 // NewCrossKeyspaceError refuses a command or a transaction that has keys of both keyspaces.
 func NewCrossKeyspaceError(cluster *topology.Cluster, first, second topology.KeyspaceID) error {
 	return protocol.Error(fmt.Sprintf("CROSSSLOT the keys are in the keyspaces '%s' and '%s', expected one keyspace",
@@ -29,6 +32,9 @@ type Locator struct {
 
 // AddKey does not allocate unless key is in a second keyspace.
 func (l *Locator) AddKey(key []byte) {
+	if l.Cluster.Reservation.HasKey(key) {
+		l.err = ErrKeyspaceInCreation
+	}
 	if id := l.Cluster.LocateKeyspace(key); !l.hasKey {
 		l.Keyspace, l.hasKey = id, true
 	} else if id != l.Keyspace && l.err == nil {

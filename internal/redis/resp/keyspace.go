@@ -6,9 +6,9 @@ import (
 	"github.com/leasekv/leasekv/internal/redis/residency"
 )
 
-// getKeyspaceCluster returns nil unless the cluster has a regional keyspace.
+// getKeyspaceCluster returns nil unless the cluster has a regional keyspace, or is creating one.
 func (s *Server) getKeyspaceCluster() *topology.Cluster {
-	if cluster := s.backend.GetCluster(); cluster != nil && len(cluster.Keyspaces) > 0 {
+	if cluster := s.backend.GetCluster(); cluster != nil && cluster.HasKeyspaceRules() {
 		return cluster
 	}
 	return nil

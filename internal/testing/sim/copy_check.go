@@ -79,6 +79,11 @@ func (s *simulation) checkUsableCopies(rangeID topology.RangeID) {
 	if s.cluster.Version != 1 { // A majority of the previous voter set may be half of this one.
 		requiredCount = (len(applied.voters) + 1) / 2
 	}
+	// A sole voter clears its log once its removal is visible, which no store may show yet. Its successor must then have the entry.
+	if successors := s.cluster.GetVoters(rangeID); int(rangeID) >= s.rangeCount && len(applied.voters) == 1 && len(successors) == 1 && len(usable) == 0 &&
+		s.canRebuildPosition(s.getNode(successors[0]), rangeID, applied.position) {
+		return
+	}
 	if len(usable) < requiredCount {
 		s.failf("too-few-copies", "of the voters %v, only %v can rebuild %+v of range %d", applied.voters, usable, applied.position, rangeID)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/replica"
 )
 
 const (
@@ -22,6 +23,8 @@ type keyspaceSettings struct {
 	keyspaceSiteIndexes []int
 	keyspaceVoterCount  int
 	allowsForwarding    bool
+	// createsKeyspaceLater starts the cluster without it, and leaves createKeyspace to the script.
+	createsKeyspaceLater bool
 }
 
 type keyspaceState struct {
@@ -29,6 +32,8 @@ type keyspaceState struct {
 	keyspaceTarget *topology.Keyspace
 	// residentSites has every site that a configuration has included in the keyspace.
 	residentSites map[string]bool
+	// reservedCluster is the configuration before createKeyspace has added the keyspace.
+	reservedCluster *topology.Cluster
 }
 
 // drawKeyspaceSettings adds a keyspace and a site outside it to drawSettings. The assumption on wrong sources is checked for one voter set only.
@@ -41,9 +46,11 @@ func drawKeyspaceSettings(seed uint64) settings {
 	}
 	chosen.keyspaceSiteIndexes = random.Perm(len(chosen.siteNodeCounts))[:siteCount]
 	chosen.startsAtVersion8, chosen.hasWrongSources, chosen.slotCount = false, false, max(chosen.slotCount, 2)
+	chosen.memoryBytes *= 2 // No engine gets less than without the keyspace.
 	if random.IntN(2) == 0 {
 		chosen.faultNames = append(chosen.faultNames, keyspaceChangeFault.name)
 	}
+	chosen.createsKeyspaceLater = random.IntN(3) == 0
 	return chosen
 }
 
@@ -51,22 +58,70 @@ func (s *simulation) hasKeyspace() bool { return len(s.keyspaceSiteIndexes) > 0 
 
 // addKeyspace returns the result of topology.NewCluster with the current keyspace, or the initial one.
 func (s *simulation) addKeyspace(next *topology.Cluster) *topology.Cluster {
-	if !s.hasKeyspace() {
+	var keyspace topology.Keyspace
+	switch {
+	case !s.hasKeyspace() || s.cluster == nil && s.createsKeyspaceLater:
 		return next
-	}
-	keyspace := topology.Keyspace{Name: keyspaceName, Prefix: keyspacePrefix, AllowsForwarding: s.allowsForwarding}
-	if s.cluster != nil {
-		keyspace = s.cluster.Keyspaces[0]
-		keyspace.Sites = slices.DeleteFunc(slices.Clone(keyspace.Sites), func(name string) bool { return next.FindSite(name) == nil })
-	} else {
-		for _, index := range s.keyspaceSiteIndexes {
-			keyspace.Sites = append(keyspace.Sites, next.Sites[index].Name)
-		}
-		keyspace.VoterSites, s.residentSites = keyspace.Sites[:s.keyspaceVoterCount], map[string]bool{}
+	case s.cluster == nil:
+		keyspace = s.buildInitialKeyspace(next)
+	default:
+		keyspace, next.MinServingRank = s.cluster.Keyspaces[0], s.cluster.MinServingRank
+		keyspace.Sites, keyspace.Founders = slices.DeleteFunc(slices.Clone(keyspace.Sites), func(name string) bool { return next.FindSite(name) == nil }), nil
 	}
 	next, err := next.WithKeyspaces([]topology.Keyspace{keyspace})
 	s.requireNoError(err)
 	return next
+}
+
+func (s *simulation) buildInitialKeyspace(cluster *topology.Cluster) topology.Keyspace {
+	keyspace := topology.Keyspace{Name: keyspaceName, Prefix: keyspacePrefix, AllowsForwarding: s.allowsForwarding}
+	for _, index := range s.keyspaceSiteIndexes {
+		keyspace.Sites = append(keyspace.Sites, cluster.Sites[index].Name)
+	}
+	keyspace.VoterSites, s.residentSites = keyspace.Sites[:s.keyspaceVoterCount], map[string]bool{}
+	return keyspace
+}
+
+// createKeyspace takes the steps of membership.KeyspaceCreator, without the search. The slots then move to the keyspace.
+func (s *simulation) createKeyspace() {
+	keyspace := s.buildInitialKeyspace(s.cluster)
+	s.storeEverywhere(s.cluster.ReservePrefix(keyspace, "reservation"))
+	s.storeEverywhere(s.cluster.EnforceReservation(s.cluster))
+	s.reservedCluster = s.cluster
+	var founders []string
+	for _, p := range s.listProcesses() {
+		founders = append(founders, p.getID())
+	}
+	next, err := s.cluster.AddKeyspace(keyspace, s.cluster, founders)
+	s.requireNoError(err)
+	s.adoptCluster(next)
+	s.announceCluster()
+	s.createSlots(1000)
+	s.waitUntilServing()
+	s.areClientsStopped = false
+}
+
+func (s *simulation) storeEverywhere(next *topology.Cluster, err error) {
+	s.requireNoError(err)
+	s.adoptCluster(next)
+	s.announceCluster()
+	s.waitUntil("unavailable", s.getConvergenceTimeout(), func() string {
+		return chooseValue(len(s.selectNodes(func(n *node) bool { return n.disk.cluster.Version != next.Version })) == 0, "", "a node lacks the configuration")
+	})
+}
+
+func (p *process) getID() string { return fmt.Sprint(p.node.id, "@", p.startedAt) }
+
+// addKeyspaceEngines does what package node does when it adopts a configuration.
+func (p *process) addKeyspaceEngines() {
+	if !p.cluster.HasKeyspaceRules() || p.cluster.GetNode(p.node.id) == nil {
+		return
+	}
+	engines, err := p.engine.AddKeyspaces(replica.KeyspaceAddition{
+		Cluster: p.cluster, Settings: p.settings, ProcessID: p.getID(), Random: rand.New(rand.NewPCG(p.simulation.random.Uint64(), 0)),
+	}, p.connectShard)
+	p.simulation.requireNoError(err)
+	p.engine.EngineSet, p.engine.routingCluster = engines, p.cluster
 }
 
 func (s *simulation) recordResidentSites() {
@@ -95,7 +150,7 @@ func (s *simulation) isServedAt(n *node, target *slot) bool {
 // checkMessageResidency requires that no key of the keyspace goes to a site that the sender knows to be outside it.
 func (p *process) checkMessageResidency(shardIndex int, to *node, payload []byte) {
 	s := p.simulation
-	if !s.hasKeyspace() {
+	if len(p.cluster.Keyspaces) == 0 {
 		return
 	}
 	keyspace := &p.cluster.Keyspaces[0]
@@ -105,7 +160,7 @@ func (p *process) checkMessageResidency(shardIndex int, to *node, payload []byte
 	if bytes.Contains(payload, []byte(keyspacePrefix+"{")) {
 		s.failf("residency", "node %d sends a key of the keyspace to node %d at %s", p.node.id, to.id, to.site)
 	}
-	if p.engine != nil && p.engine.EngineSet[shardIndex].GetKeyspace() != topology.GlobalKeyspace && !s.residentSites[to.site] {
+	if shardIndex >= max(s.shardCount, 1) && !s.residentSites[to.site] {
 		s.failf("residency", "the keyspace's engine at node %d sends to node %d, which never had a part in it", p.node.id, to.id)
 	}
 }

@@ -62,7 +62,7 @@ func TestRegionalWriteTakesOnlyRegionalRoundTrips(t *testing.T) {
 	}
 	_, baseline := measure(keyspaceSettings{})
 	for _, allowsForwarding := range []bool{false, true} {
-		regional, global := measure(keyspaceSettings{[]int{2, 3, 4}, 3, allowsForwarding})
+		regional, global := measure(keyspaceSettings{keyspaceSiteIndexes: []int{2, 3, 4}, keyspaceVoterCount: 3, allowsForwarding: allowsForwarding})
 		t.Logf("forwarding %t: regional %v, global %v, without a keyspace %v", allowsForwarding, regional, global, baseline)
 		require.LessOrEqual(t, regional, 60*time.Millisecond)
 		require.LessOrEqual(t, global, baseline*11/10)
@@ -72,6 +72,11 @@ func TestRegionalWriteTakesOnlyRegionalRoundTrips(t *testing.T) {
 // useKeyspace places the first slot's keyspace at nodes 4 to 6.
 func useKeyspace(chosen *settings) {
 	chosen.keyspaceSettings, chosen.slotCount = keyspaceSettings{keyspaceSiteIndexes: []int{3, 4, 5}, keyspaceVoterCount: 3}, 2
+}
+
+func useLaterKeyspace(chosen *settings) {
+	useKeyspace(chosen)
+	chosen.createsKeyspaceLater = true
 }
 
 func (s *simulation) moveKeyspace(ids ...int) {
@@ -137,6 +142,38 @@ var keyspaceScenarios = []scenario{
 		s.requireNoError(err)
 		s.adoptCluster(next)
 		s.requireNoError(s.newOperator().declareRemovedNodes().startCommand().waitUntilDone().err)
+	}},
+	{"node-is-restored-from-before-a-keyspace", 3, 3, useLaterKeyspace, func(s *simulation) {
+		backup := s.backUpDisk(6)
+		s.createKeyspace()
+		s.checkWrites()
+		s.dropMessages(nodeIDs{6}, allNodes, transport.SnapshotChannel) // It keeps the old configuration.
+		s.restoreDisk(6, backup)
+		for _, kind := range []stepKind{getAllStep, incrementStep, getAllStep} {
+			s.runFor(time.Second)
+			s.startCommand(s.getNode(6).process, s.slots[0], step{kind: kind})
+		}
+		s.runFor(500 * time.Millisecond)
+	}},
+	{"write-crosses-a-reservation", 3, 3, useLaterKeyspace, func(s *simulation) {
+		s.createSlots(500) // Their keys have the prefix, and are still in the global keyspace.
+		s.slots[0].rangeID = 0
+		s.stallMessages(500*time.Millisecond, nodeIDs{6}, allNodes, transport.RequestChannel)
+		op := s.startCommand(s.getNode(6).process, s.slots[0], step{kind: setStep})
+		s.storeEverywhere(s.cluster.ReservePrefix(s.buildInitialKeyspace(s.cluster), "reservation"))
+		if s.runUntil(func() bool { return op.outcome != pending }); op.outcome != refused {
+			s.failf("hidden-key", "%v follows the reservation of its prefix", op)
+		}
+		s.createKeyspace()
+	}},
+	{"crash-loses-a-new-keyspace", 3, 3, useLaterKeyspace, func(s *simulation) {
+		s.createKeyspace()
+		s.checkWrites()
+		for _, n := range s.nodes[3:] { // The log is synced before the configuration.
+			s.restartNode(n, time.Millisecond)
+			n.disk.cluster = s.reservedCluster
+		}
+		s.runFor(s.leasePeriod)
 	}},
 	{"former-keyspace-voter-is-restored", 3, 3, useKeyspace, func(s *simulation) {
 		backup := s.backUpDisk(6)

@@ -20,6 +20,7 @@ type leasePeriodState struct {
 // SaveSettings implements replica.Host.
 func (p *process) SaveSettings(next *clustersettings.Settings) {
 	p.simulation.tracef("node %d adopts the lease periods %v", p.node.id, next.LeasePeriods)
+	p.settings = cmp.Or(p.settings, next).Merge(next)
 	p.notifyShards(func() { p.engine.SetSettings(next) })
 	p.Run(replica.SyncQueue, func() { p.node.disk.settings = cmp.Or(p.node.disk.settings, next).Merge(next) }, func() {})
 }

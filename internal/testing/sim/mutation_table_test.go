@@ -42,6 +42,9 @@ var mutations = []mutation{
 
 	{"keyspace-feeds-other-sites", "engine/replica/keyspace.go", "channel == transport.LeaseChannel ||", "true ||"},
 	{"keyspace-is-served-everywhere", "engine/replica/origin_operation.go", "e.checkResidency(request); err != nil", "e.checkResidency(request); false"},
+	{"keyspace-unknown-to-holder", "engine/replica/keyspace_creation.go", "s.ranks.receivedRank < e.cluster.MinServingRank", "false"},
+	{"keyspace-reservation-ignored-by-leader", "engine/replica/leader_proposal.go", "e.refuseForeignKeys(request, &outcome, &when)", ""},
+	{"keyspace-forgets-stored-ranges", "engine/replica/keyspace_creation.go", "template.stored, connectShard", "storedRanges{}, connectShard"},
 	{"keyspace-confirms-global-users", "engine/replica/settings_confirmation.go", "s.SelectKeyspace(topology.GlobalKeyspace).findBestConfirmation()", "s.findBestConfirmation()"},
 
 	{"users-confirmed-by-any-range", "engine/replica/settings_quorum.go", "min(rangeConfirmedAt, e.findNodeMajorityConfirmation())", "rangeConfirmedAt"},

@@ -135,7 +135,9 @@ func (p *process) sendToShard(shardIndex int, peer topology.NodeID, channel tran
 					s.recordLeaseMessage(p, receiver, payload, s.now-sentAt)
 				}
 				receiver.chargeBytes(len(payload))
-				receiver.engine.EngineSet[shardIndex].Receive(from.id, channel, payload)
+				if shardIndex < len(receiver.engine.EngineSet) {
+					receiver.engine.EngineSet[shardIndex].Receive(from.id, channel, payload)
+				}
 			})
 		} else if receiver != nil {
 			receiver.refuseUnknownNode(p)

@@ -92,7 +92,7 @@ func (s *simulation) probeKey(p *process, target *slot, keyIndex int) (isLocal b
 	if keyIndex == 0 {
 		s.checkExpiryTime(p, target, now)
 		// A local read widens the quorum estimate, and so can miss a dispute that the engine sees.
-		s.checkExpiryTime(p, target, p.engine.GetEngine(target.rangeID).ReadWallTime())
+		s.checkExpiryTime(p, target, p.engine.GetEngine(p.engine.routingCluster.LocateHashedKeys(target.id, key.names)).ReadWallTime())
 	}
 	if !isLocal || s.isHistoryIgnored {
 		return isLocal

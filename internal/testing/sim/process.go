@@ -10,6 +10,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/changestream/changelog"
+	clustersettings "github.com/leasekv/leasekv/internal/cluster/settings"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/callqueue"
 	"github.com/leasekv/leasekv/internal/engine/replica"
@@ -61,6 +62,7 @@ type process struct {
 	engine     *engineSet
 	log        storage.GroupLog
 	cluster    *topology.Cluster
+	settings   *clustersettings.Settings
 	changes    *changelog.Log
 	// pendingNotificationCount is the number of configurations and settings that only some of the engines have.
 	pendingNotificationCount int
@@ -113,8 +115,8 @@ func (s *simulation) startNode(n *node) {
 	}
 	s.tracef("node %d starts with configuration %d", n.id, n.disk.cluster.Version)
 	p := &process{
-		simulation: s, node: n, cluster: n.disk.cluster, startedAt: s.now, keptLogShare: 1,
-		clockOrigin: s.drawLogDuration(time.Millisecond, time.Hour), changes: changelog.NewLog(s.cluster.CountAllRanges(), make([]byte, changeHistoryBytes), nil),
+		simulation: s, node: n, cluster: n.disk.cluster, settings: n.disk.settings, startedAt: s.now, keptLogShare: 1,
+		clockOrigin: s.drawLogDuration(time.Millisecond, time.Hour), changes: changelog.NewLog(2*s.rangeCount, make([]byte, changeHistoryBytes), nil),
 	}
 	handler := slog.DiscardHandler
 	if s.trace != nil {
@@ -129,9 +131,7 @@ func (s *simulation) startNode(n *node) {
 		Clock: p, Random: rand.New(&processRandom{rand.NewPCG(s.random.Uint64(), 0), s.hasEqualNonces}), DictionarySampleCount: chooseValue(s.hasDocuments, documentSampleCount, 0),
 		DiskLedger: &n.diskLedger, Host: p, PolicyOverride: p.overridePolicy, ColdKeyOverride: s.overrideColdKey, Logger: slog.New(probingHandler{handler, p}),
 		Changes: p.changes, Store: observedStore{n.disk.store, p}, Log: &p.log, IsLogRolledBack: n.disk.isRolledBack, IsLogCopied: n.disk.isCopy, Settings: n.disk.settings,
-	}, max(s.shardCount, 1), func(options *replica.Options) {
-		options.Network = shardNetwork{p, slices.Index(p.cluster.ListShards(max(s.shardCount, 1)), options.Shard)}
-	})
+	}, max(s.shardCount, 1), p.connectShard)
 	p.engine, n.disk.isRolledBack, n.disk.isCopy = &engineSet{engines, p.cluster}, false, false
 	s.requireNoError(err)
 	p.setTimer(s.drawDuration(0, time.Millisecond))
@@ -342,6 +342,7 @@ func (p *process) SaveCluster(cluster *topology.Cluster) {
 	p.notifyShards(func() { p.engine.SetCluster(cluster) })
 	p.simulation.tracef("node %d adopts configuration %d", p.node.id, cluster.Version)
 	p.cluster = cluster
+	p.addKeyspaceEngines()
 	if cluster.GetNode(p.node.id) != nil {
 		p.Run(replica.SyncQueue, func() { p.node.disk.cluster = cluster }, func() {})
 	}

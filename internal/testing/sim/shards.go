@@ -19,7 +19,7 @@ import (
 // engineSet passes each call to the shards that it concerns, as package node does.
 type engineSet struct {
 	replica.EngineSet
-	initialCluster *topology.Cluster
+	routingCluster *topology.Cluster // It has the keyspaces of the engines, and the reservation.
 }
 
 // shardNetwork implements transport.Network for one shard.
@@ -31,6 +31,10 @@ type shardNetwork struct {
 // Send implements transport.Network.
 func (n shardNetwork) Send(peer topology.NodeID, channel transport.Channel, payload []byte) {
 	n.sendToShard(n.shardIndex, peer, channel, payload)
+}
+
+func (p *process) connectShard(options *replica.Options) {
+	options.Network = shardNetwork{p, slices.Index(p.cluster.ListShards(max(p.simulation.shardCount, 1)), options.Shard)}
 }
 
 // notifyShards passes what one shard has adopted to the others, after the current call.
@@ -62,7 +66,7 @@ func (s *engineSet) awaitShards(call func(engine *replica.Engine, done func()), 
 }
 
 func (s *engineSet) selectEngine(request *command.Request) *replica.Engine {
-	return s.GetEngine(s.initialCluster.LocateHashedKeys(request.Slot, request.Keys))
+	return s.GetEngine(s.routingCluster.LocateHashedKeys(request.Slot, request.Keys))
 }
 
 func (s *engineSet) Submit(request *command.Request, done func(reply []byte, isLocal bool)) {
@@ -121,5 +125,10 @@ func (s *engineSet) ObserveReplacement(id topology.NodeID) {
 }
 
 func (s *engineSet) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (clock.Interval, bool) {
-	return s.EngineSet.ReadLocal(s.initialCluster.LocateHashedKeys(slot, keys), keys, records, buffer)
+	cluster := s.routingCluster
+	if cluster.Reservation.HasKey(keys[0]) { // The client server refuses it.
+		return clock.Unbounded, false
+	}
+	now, isServed := s.EngineSet.ReadLocal(cluster.LocateHashedKeys(slot, keys), keys, records, buffer)
+	return now, isServed && len(cluster.Keyspaces) == len(s.routingCluster.Keyspaces)
 }

@@ -69,6 +69,11 @@ func Run(seed uint64, trace io.Writer) Result {
 }
 
 func (s *simulation) runRandomFaults() {
+	if s.createsKeyspaceLater {
+		s.waitUntilServing()
+		s.backUpNodes()
+		s.createKeyspace()
+	}
 	s.startClients()
 	s.startChangeReaders()
 	s.runFor(s.drawDuration(0, 2*s.leasePeriod))

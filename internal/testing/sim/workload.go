@@ -52,7 +52,7 @@ func (s *simulation) createSlots(firstTag int) {
 			continue
 		}
 		var prefix string
-		if s.hasKeyspace() && len(s.slots)%2 == 0 {
+		if s.hasKeyspace() && (s.cluster != nil || !s.createsKeyspaceLater) && len(s.slots)%2 == 0 {
 			prefix, next.rangeID = keyspacePrefix, next.rangeID+topology.RangeID(s.rangeCount)
 		}
 		for index := range next.keys {

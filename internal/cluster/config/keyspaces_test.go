@@ -1,0 +1,45 @@
+package config
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+)
+
+func TestEditedKeyspacesStopANode(t *testing.T) {
+	t.Setenv(UnfinishedKeyspacesVariable, "1")
+	build := func(definitions ...string) *Config {
+		file := NewFile()
+		file.RangeCount = 4
+		file.AddSite(topology.Site{Name: "a", IsVoter: true}, []string{"127.0.0.1"}, NewPorts(7000))
+		for _, definition := range definitions {
+			entry, err := ParseKeyspace(definition)
+			require.NoError(t, err)
+			file.Keyspaces = append(file.Keyspaces, entry)
+		}
+		built, err := file.Build()
+		require.NoError(t, err)
+		return built
+	}
+	stored := build("india=in:@a").Cluster
+	for _, edited := range []*Config{build("india=ind:@a"), build("india=in:@a", "europe=eu:@a")} { // Those keys would go to every site.
+		_, _, err := edited.SelectCluster(stored)
+		require.ErrorContains(t, err, "only leasekv keyspace can change them")
+	}
+	selected, _, err := build().SelectCluster(stored) // The file is from before leasekv keyspace create.
+	require.NoError(t, err)
+	require.Same(t, stored, selected)
+}
+
+func FuzzParseKeyspace(f *testing.F) {
+	f.Add("india=in:@mumbai,chennai,delhi")
+	f.Add("a=b@c=@d")
+	f.Fuzz(func(t *testing.T, text string) {
+		if entry, err := ParseKeyspace(text); err == nil {
+			require.Equal(t, text, entry.Name+"="+entry.Prefix+"@"+strings.Join(entry.Sites, ","))
+		}
+	})
+}
