@@ -179,7 +179,7 @@ func (s *server) startCapacityChecks() (func() error, error) {
 			reserveWarning.Do(func() { s.logger.Warn("cannot reserve disk space against other programs", "error", err) })
 		}
 		rating := m.limits.RateUsage(usage)
-		diskShareBytes := usage.AvailableDiskBytes / int64(len(s.getEngines()))
+		diskShareBytes := usage.AvailableDiskBytes / int64(s.getEngines().CountServingEngines())
 		s.callShards(func(engine *replica.Engine) {
 			engine.SetCapacity(rating.GetExhaustedResource(), diskShareBytes)
 			engine.SetStoragePaused(rating.Level == capacity.Critical)

@@ -19,7 +19,10 @@ func (s *server) openTransport() (_ func() error, err error) {
 	options := transport.Options{
 		NodeID: s.self.ID, ListenAddress: s.listenAddresses.Peer, LeasePeriod: s.options.Config.LeasePeriod, Resolver: s.resolver,
 		DeploymentID: s.options.Config.DeploymentID, GetClusterID: s.directory.GetClusterID, GetShardCount: s.directory.GetShardCount, JoinCluster: s.joinCluster,
-		SharedSettings: map[string]string{transport.LeasePeriodSetting: s.options.Config.LeasePeriod.String()}, Logger: s.logger,
+		SharedSettings: map[string]string{
+			transport.LeasePeriodSetting: s.options.Config.LeasePeriod.String(), "list of initial keyspaces": s.GetCluster().DescribeInitialKeyspaces(),
+		},
+		Logger:               s.logger,
 		MaxPendingHandshakes: s.getMaxUntrustedConnections(),
 		ReportRemoval:        s.stopAfterRemoval,
 		MemoryBytes:          s.capacity.limits.GetBaseMemoryBytes() / 4,

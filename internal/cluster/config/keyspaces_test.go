@@ -15,6 +15,7 @@ func TestEditedKeyspacesStopANode(t *testing.T) {
 		file := NewFile()
 		file.RangeCount = 4
 		file.AddSite(topology.Site{Name: "a", IsVoter: true}, []string{"127.0.0.1"}, NewPorts(7000))
+		file.AddSite(topology.Site{Name: "b"}, []string{"127.0.0.1"}, NewPorts(7000))
 		for _, definition := range definitions {
 			entry, err := ParseKeyspace(definition)
 			require.NoError(t, err)
@@ -25,10 +26,12 @@ func TestEditedKeyspacesStopANode(t *testing.T) {
 		return built
 	}
 	stored := build("india=in:@a").Cluster
-	for _, edited := range []*Config{build("india=ind:@a"), build("india=in:@a", "europe=eu:@a")} { // Those keys would go to every site.
+	for _, edited := range []*Config{build(), build("india=ind:@a"), build("india=in:@b"), build("india=in:@a", "europe=eu:@a")} {
 		_, _, err := edited.SelectCluster(stored)
 		require.ErrorContains(t, err, "only leasekv keyspace can change them")
 	}
+	stored, err := stored.CancelReservation() // Any later version.
+	require.NoError(t, err)
 	selected, _, err := build().SelectCluster(stored) // The file is from before leasekv keyspace create.
 	require.NoError(t, err)
 	require.Same(t, stored, selected)

@@ -161,7 +161,8 @@ func (c *Config) SelectCluster(stored *topology.Cluster) (selected *topology.Clu
 		return nil, false, fmt.Errorf("range_count is %d, but the cluster was created with %d", c.Cluster.RangeCount, stored.RangeCount)
 	}
 	isFileNewer := c.Cluster.IsNewerThan(stored) && c.file.Membership != nil
-	if isFileNewer && !c.Cluster.ExtendsKeyspaces(stored) || !isFileNewer && !stored.ExtendsKeyspaces(c.Cluster) {
+	isKeyspaceEdited := c.Cluster.GetID().Rank == stored.GetID().Rank && compareKeyspaces(listKeyspaceEntries(c.Cluster), listKeyspaceEntries(stored)) != nil
+	if isKeyspaceEdited || isFileNewer && !c.Cluster.ExtendsKeyspaces(stored) || !isFileNewer && !stored.ExtendsKeyspaces(c.Cluster) {
 		return nil, false, fmt.Errorf("keyspaces is %+v, but the cluster has %+v; only leasekv keyspace can change them", c.file.Keyspaces, listKeyspaceEntries(stored))
 	}
 	if isFileNewer {

@@ -36,6 +36,8 @@ type Keyspace struct {
 	LeavingSites []string `json:"leaving_sites,omitempty"`
 	// AllowsForwarding lets other sites pass commands to the voters, instead of refusing them. They still store nothing.
 	AllowsForwarding bool `json:"forwarding,omitempty"`
+	// IsAdded is set if the cluster was created without the keyspace.
+	IsAdded bool `json:"added,omitempty"`
 	// Founders has the processes that create the initial logs, if they are voters. Only the version that adds the keyspace has any.
 	Founders []string `json:"founders,omitempty"`
 	// FormerLayout is as in Cluster.

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
 )
 
 // A keyspace is added to a running cluster in three versions, so that its prefix hides no key of GlobalKeyspace (rule R13):
@@ -28,6 +31,20 @@ func (c *Cluster) ExtendsKeyspaces(earlier *Cluster) bool {
 	return len(c.Keyspaces) >= len(earlier.Keyspaces) && slices.EqualFunc(c.Keyspaces[:len(earlier.Keyspaces)], earlier.Keyspaces, func(left, right Keyspace) bool {
 		return left.Name == right.Name && left.Prefix == right.Prefix
 	})
+}
+
+// DescribeInitialKeyspaces is equal in every configuration of a cluster. No rank tells that a first configuration has others.
+func (c *Cluster) DescribeInitialKeyspaces() string {
+	var definitions []string
+	for _, keyspace := range c.Keyspaces {
+		if !keyspace.IsAdded {
+			definitions = append(definitions, keyspace.Name+"="+keyspace.Prefix)
+		}
+	}
+	if len(definitions) == 0 {
+		return "none"
+	}
+	return fmt.Sprintf("%d with digest %08x", len(definitions), uint32(xxh3.HashString(strings.Join(definitions, " "))))
 }
 
 // CheckNewKeyspace returns an error unless keyspace could be added, if its prefix has no keys.
@@ -77,7 +94,7 @@ func (c *Cluster) AddKeyspace(keyspace Keyspace, searched *Cluster, founders []s
 		return nil, err
 	}
 	d := c.newDraft()
-	keyspace.Founders = founders
+	keyspace.IsAdded, keyspace.Founders = true, founders
 	d.reservation, d.keyspaces = nil, append(d.keyspaces, keyspace)
 	return d.buildCluster()
 }

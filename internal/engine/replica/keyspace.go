@@ -19,6 +19,16 @@ func (e *Engine) selectKeyspace(cluster *topology.Cluster) {
 	e.isKeyspaceServed.Store(e.cluster.GetKeyspace(e.GetKeyspace()).IsServedAt(e.site))
 }
 
+// CountServingEngines omits the engines of the keyspaces that this site refuses.
+func (s EngineSet) CountServingEngines() (count int) {
+	for _, e := range s {
+		if e.isKeyspaceServed.Load() {
+			count++
+		}
+	}
+	return count
+}
+
 // isOutsideKeyspace reports whether this node's site does not store the engine's keyspace.
 func (e *Engine) isOutsideKeyspace() bool {
 	return !e.cluster.GetKeyspace(e.GetKeyspace()).HasSite(e.site)

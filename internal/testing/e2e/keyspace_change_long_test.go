@@ -3,6 +3,8 @@
 package e2e
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +13,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/dev/devcluster"
 )
 
 func (d *deployment) requireWrongSite(nodeName, key string) {
@@ -83,4 +88,24 @@ func TestKeyspaceSurvivesAnInterruptedCreationNewNodesAndARecovery(t *testing.T)
 	require.Contains(t, d.runTool("recover", "--keyspace=global"), "The keyspaces india are not considered")
 	d.runTool("recover", "--keyspace=india", "--accept-data-loss")
 	requireValue(t, d.connectToNode("e-0"), "in:card", "regional")
+}
+
+// Such a node would answer for the keyspace's keys from the global keyspace, and no newer configuration would correct it.
+func TestNodeWithoutTheInitialKeyspacesIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := startRegions(t, devcluster.Options{})
+	node, err := cluster.FindNode("delhi-0")
+	require.NoError(t, err)
+	file, err := config.ReadFile(cluster.GetConfigPath())
+	require.NoError(t, err)
+	file.Keyspaces = nil
+	require.NoError(t, errors.Join(cluster.KillNode(t.Context(), node.Name), os.RemoveAll(node.DataDirectory), file.Write(cluster.GetConfigPath())))
+	require.NoError(t, cluster.StartNode(t.Context(), node.Name))
+	waitUntil(t, func() error {
+		if log, err := os.ReadFile(node.LogPath); !bytes.Contains(log, []byte("peer's list of initial keyspaces")) {
+			return errors.Join(err, errors.New("the log has no refusal"))
+		}
+		return nil
+	})
+	require.ErrorContains(t, connectToNode(t, cluster, node.Name).Get(t.Context(), "in:card").Err(), "LOADING")
 }
