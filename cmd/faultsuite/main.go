@@ -14,6 +14,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/dev/devcluster"
+	"github.com/leasekv/leasekv/internal/dev/workload"
 	"github.com/leasekv/leasekv/internal/testing/faultsuite"
 )
 
@@ -24,6 +25,7 @@ type commandLine struct {
 	Keyspaces      []string      `name:"keyspace" sep:"none" placeholder:"NAME=PREFIX@SITE,..." help:"Also check the histories of a regional keyspace. Repeatable."`
 	Scale          float64       `default:"0.25" help:"Multiplier of the stripe rates, 120,000 reads and 2,400 writes a second."`
 	Keys           int           `default:"30000" help:"Number of keys."`
+	Values         string        `default:"standard" enum:"standard,small,mixed,cards,encrypted-cards" help:"As in leasekv bench. The cluster compresses cards."`
 	Seed           uint64        `default:"1" help:"Seed of the load, of the faulted sites and of the random faults."`
 	Scenarios      []string      `xor:"mode" placeholder:"PATTERN" help:"Scenarios to run, such as 'v-*,rolling'. The default is all: ${scenarios}."`
 	Random         time.Duration `xor:"mode" placeholder:"DURATION" help:"Inject random faults that leave a majority for this long, instead of the scenarios."`
@@ -61,7 +63,7 @@ func (c *commandLine) runSuite(ctx context.Context) error {
 			Executable: c.Executable, Topology: c.Topology, NodesPerSite: c.NodesPerSite, RangeCount: c.Ranges,
 			Settings: c.Set, UsesTLS: c.UsesTLS, NonVoterDirectory: c.NonVoterDir, Keyspaces: keyspaces,
 		},
-		Scale: c.Scale, KeyCount: c.Keys, Seed: c.Seed, Scenarios: c.Scenarios, RandomDuration: c.Random,
+		Scale: c.Scale, KeyCount: c.Keys, Values: workload.ValueSizes(c.Values), Seed: c.Seed, Scenarios: c.Scenarios, RandomDuration: c.Random,
 		FaultDuration: c.FaultDuration, OutputDirectory: c.OutputDir, Progress: os.Stderr,
 	})
 	if report == nil {

@@ -7,10 +7,12 @@ import (
 	"net"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/keyvalue"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/node/keyscan"
 	"github.com/leasekv/leasekv/internal/node/slotmonitor"
+	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/resp"
 )
 
@@ -50,8 +52,12 @@ func (s *server) getUsage(intervals []resp.RangeInterval) resp.Usage {
 	usage := resp.Usage{ResidentSize: int64(getResidentSize()), MemoryLimit: s.options.Config.MemoryLimit}
 	for _, interval := range intervals {
 		for rangeID := interval.Start; rangeID < interval.End; rangeID++ {
-			keyCount, _, _ := keyscan.CountStoredKeys(s.store, s.GetCluster(), rangeID) // After an error the count may include the reserved keys.
-			usage.KeyCount += keyCount
+			usage.KeyCount += s.store.CountKeys(rangeID)
+			for _, key := range []string{command.MembershipKey, keyvalue.DictionaryKey} {
+				if s.store.HasKey(rangeID, []byte(key)) {
+					usage.KeyCount--
+				}
+			}
 		}
 	}
 	return usage

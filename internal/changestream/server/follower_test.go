@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -10,8 +11,10 @@ import (
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/changestream/changelog"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/compression"
 )
 
 // expiredLeases implements Leases for a node that has no valid lease.
@@ -55,6 +58,43 @@ func TestFormerHolderSendsItsHistoryAndThenRefuses(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 8, frame.Progress[0].Index)
 	frame, _, err = follower.ReadFrame()
+	require.NoError(t, err)
+	require.Equal(t, []changestream.Refusal{{Cause: changestream.Gone}}, frame.Refusals)
+}
+
+// fakeDictionaries decompresses each value to half of a frame, except the empty one, whose dictionary is deleted.
+type fakeDictionaries struct{ expiredLeases }
+
+func (fakeDictionaries) DecompressRecord(_ topology.RangeID, record *storage.Record, buffer []byte) ([]byte, error) {
+	if len(record.Value) == 0 {
+		return buffer, compression.ErrUnknownDictionary
+	}
+	extended := append(buffer, bytes.Repeat(record.Value, maxDecompressedBytes/2)...)
+	record.Value, record.Encoding = extended[len(buffer):], record.Encoding.GetPlain()
+	return extended, nil
+}
+
+func TestFollowerBoundsDecompressedFramesAndStopsAtDeletedDictionary(t *testing.T) {
+	log := changelog.NewLog(1, make([]byte, 16<<10), nil)
+	for index, value := range []string{"a", "b", "c", "", "e"} {
+		write := storage.Write{Key: []byte("key"), Record: storage.Record{Value: []byte(value), Exists: true, Encoding: storage.PlainString.GetCompressed()}}
+		data := rangelog.EncodeCommand(rangelog.RequestID{}, rangelog.Schedule{}, nil, []storage.Write{write})
+		log.Append([]changelog.Record{{Position: storage.Position{Term: 1, Index: uint64(8 + index)}, PreviousTerm: 1, Data: data}}, expiredLeases{}.ReadWallTime)
+	}
+	cursors := []changestream.Progress{{RangeCursor: changestream.RangeCursor{Term: 1, Index: 7}}}
+	follower := NewFollower(fakeDictionaries{}, log, cursors, func(*storage.Write) bool { return true })
+	follower.MarkMovedRanges([]topology.RangeID{0})
+	follower.StartRound(true)
+	for _, expected := range []string{"ab", "c"} {
+		frame, _, err := follower.ReadFrame()
+		require.NoError(t, err)
+		require.Len(t, frame.Changes, len(expected))
+		for index, change := range frame.Changes {
+			require.Equal(t, maxDecompressedBytes/2, bytes.Count(change.Value, []byte{expected[index]}))
+		}
+		require.Equal(t, frame.Changes[len(expected)-1].Index, frame.Progress[0].Index)
+	}
+	frame, _, err := follower.ReadFrame()
 	require.NoError(t, err)
 	require.Equal(t, []changestream.Refusal{{Cause: changestream.Gone}}, frame.Refusals)
 }

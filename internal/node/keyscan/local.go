@@ -202,9 +202,9 @@ func getRange(position uint64) topology.RangeID {
 	return topology.RangeID(position >> storage.ScanPositionBitCount)
 }
 
-// CountStoredKeys returns the number of clients' keys that the store has in a range. It is exact if the store had applied
+// countStoredKeys returns the number of clients' keys that the store has in a range. It is exact if the store had applied
 // dictionaryVersion before the call.
-func CountStoredKeys(store storage.Store, cluster *topology.Cluster, rangeID topology.RangeID) (keyCount int64, dictionaryVersion uint64, _ error) {
+func countStoredKeys(store storage.Store, cluster *topology.Cluster, rangeID topology.RangeID) (keyCount int64, dictionaryVersion uint64, _ error) {
 	keyCount = store.CountKeys(rangeID) // The store counts a record only after Get returns it.
 	dictionaries, _, err := store.Get(rangeID, []byte(keyvalue.DictionaryKey), nil)
 	if dictionaries.Exists {
@@ -219,11 +219,11 @@ func CountStoredKeys(store storage.Store, cluster *topology.Cluster, rangeID top
 	return keyCount, dictionaries.Version, err
 }
 
-// countClientKeys repeats CountStoredKeys while the range's dictionaries change.
+// countClientKeys repeats countStoredKeys while the range's dictionaries change.
 func (s *Scanner) countClientKeys(ctx context.Context, rangeID topology.RangeID, barrier replica.StoreBarrier) (int64, error) {
 	for {
 		storedIndex := barrier.GetStoredIndex()
-		if keyCount, dictionaryVersion, err := CountStoredKeys(s.Store, s.Node.GetCluster(), rangeID); err != nil || dictionaryVersion <= storedIndex {
+		if keyCount, dictionaryVersion, err := countStoredKeys(s.Store, s.Node.GetCluster(), rangeID); err != nil || dictionaryVersion <= storedIndex {
 			return keyCount, err
 		}
 		if isValid, _ := barrier.GetState(); !isValid || ctx.Err() != nil {

@@ -206,6 +206,35 @@ func FuzzDecodeSet(f *testing.F) {
 	})
 }
 
+// BenchmarkManyDictionaries decompresses at a holder whose ranges have as many dictionaries as there are leaders.
+func BenchmarkManyDictionaries(b *testing.B) {
+	var sets []Set
+	for _, dictionaryCount := range []int{1, 16, 128} {
+		for len(sets) < dictionaryCount {
+			sets = append(sets, Set{}.WithCurrent(new(Registry).TrainCandidate(generateCards(len(sets)*DefaultSampleCount, DefaultSampleCount, false), nil)))
+		}
+		values := generateCards(1e6, 4096, false)
+		for index := range values {
+			values[index] = sets[index%len(sets)].GetCurrent().Compress(values[index])
+		}
+		b.Run(fmt.Sprint(dictionaryCount), func(b *testing.B) {
+			buffer := make([]byte, 0, 8<<10)
+			for index := 0; b.Loop(); index++ {
+				record := newCompressedRecord(values[index%len(values)])
+				if _, err := sets[index%len(sets)].Decompress(&record, buffer); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
+func BenchmarkRejectRandomValue(b *testing.B) {
+	for value := generateRandomBytes(1, 2<<10); b.Loop(); {
+		IsCompressible(value)
+	}
+}
+
 // BenchmarkCodec reports the ratio, and the time for one value.
 func BenchmarkCodec(b *testing.B) {
 	for _, hasCiphertext := range []bool{false, true} {

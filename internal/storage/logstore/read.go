@@ -103,6 +103,12 @@ func (s *Store) GetCached(rangeID topology.RangeID, key, buffer []byte) (storage
 	return s.getRecord(rangeID, key, buffer, nonBlocking)
 }
 
+// HasKey reports whether key exists. It reads only the index.
+func (s *Store) HasKey(rangeID topology.RangeID, key []byte) bool {
+	_, holder, _ := s.findRecord(rangeID, s.getFingerprint(key))
+	return holder != nil
+}
+
 func (s *Store) getRecord(rangeID topology.RangeID, key, buffer []byte, mode readMode) (storage.Record, []byte, error) {
 	keyFingerprint, start := s.getFingerprint(key), len(buffer)
 	source, holder, version := s.findRecord(rangeID, keyFingerprint)

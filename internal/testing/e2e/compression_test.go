@@ -30,22 +30,30 @@ func measureCompressionRatio(t *testing.T, cluster *devcluster.Cluster, write fu
 	return plainBytes / storedBytes
 }
 
-func TestClientsCannotTellThatValuesAreCompressed(t *testing.T) {
-	t.Parallel()
-	const cardCount = 2400
-	cluster, location, ctx := startOneSite(t, false), t.TempDir(), t.Context()
-	client := connectToNode(t, cluster, "a-0")
-	var keys, values, lines []string
+func buildCardLines(cardCount int) (keys, values, lines []string) {
 	for index := range cardCount {
 		key, value := fmt.Sprintf("{card:%d}:limit", index), string(cardrecord.AppendRecord(nil, cardrecord.Limit, uint64(index), false))
 		keys, values, lines = append(keys, key), append(values, value), append(lines, formatRecordLine(key, value, 0))
 	}
+	return keys, values, lines
+}
+
+func importUntilCompressed(t *testing.T, cluster *devcluster.Cluster, lines []string) {
 	waitUntil(t, func() error {
 		if ratio := measureCompressionRatio(t, cluster, func() { importLines(t, cluster, lines...) }); ratio < 3 {
 			return fmt.Errorf("the ratio is %.2f, expected at least 3", ratio)
 		}
 		return nil
 	})
+}
+
+func TestClientsCannotTellThatValuesAreCompressed(t *testing.T) {
+	t.Parallel()
+	const cardCount = 2400
+	cluster, location, ctx := startOneSite(t, false), t.TempDir(), t.Context()
+	client := connectToNode(t, cluster, "a-0")
+	keys, values, lines := buildCardLines(cardCount)
+	importUntilCompressed(t, cluster, lines)
 	runDataCommand(t, cluster, "backup", "create", "--to", location)
 
 	key, value := keys[0], values[0]

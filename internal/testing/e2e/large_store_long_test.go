@@ -8,7 +8,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -47,9 +46,13 @@ type cardModel struct {
 
 func formatCardKey(index int) string { return fmt.Sprintf("{card:%016d}:profile", index) }
 
+// formatValue returns random bytes after a header, so that compression does not shrink the store.
 func (m *cardModel) formatValue(index int) string {
-	unit := fmt.Sprintf("%09d.%05d;", index, m.cards[index].version)
-	return strings.Repeat(unit, *cardSize/len(unit))
+	var seed [32]byte
+	value := make([]byte, *cardSize)
+	headerSize := copy(value, fmt.Appendf(seed[:0], "%09d.%05d;", index, m.cards[index].version))
+	_, _ = rand.NewChaCha8(seed).Read(value[headerSize:]) // It never fails.
+	return string(value)
 }
 
 // runPipeline repeats the commands that get an error. Each is idempotent, and has its own key.

@@ -3,6 +3,7 @@
 package faultsuite
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,6 +30,8 @@ type Options struct {
 	Scale    float64
 	KeyCount int
 	Seed     uint64
+	// Values, if not empty, replaces the random values of the workload.
+	Values workload.ValueSizes
 	// Scenarios holds path.Match patterns of scenario names. Empty selects all.
 	Scenarios []string
 	// RandomDuration, if positive, replaces the scenarios by random faults for that long.
@@ -131,6 +134,7 @@ func newLoadOptions(manifest *devcluster.Manifest, options Options) (workload.Op
 		return workload.Options{}, err
 	}
 	profile.KeyCount, profile.Seed = options.KeyCount, options.Seed
+	profile.ValueSizes = cmp.Or(options.Values, profile.ValueSizes)
 	profile.Duration, profile.BucketWidth = maxRunDuration, time.Minute
 	load, err := workload.NewDevOptions(manifest, profile)
 	load.EndsWithDuring = true

@@ -3,11 +3,14 @@
 package faultsuite
 
 import (
+	"cmp"
 	"os"
 	"testing"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/dev/devcluster"
+	"github.com/leasekv/leasekv/internal/dev/workload"
+	"github.com/leasekv/leasekv/internal/storage/compression"
 )
 
 // runSuite asserts safety, recovery and availability. It only logs missed targets, which depend on the machine.
@@ -20,7 +23,7 @@ func runSuite(t *testing.T, options Options) {
 		t.Fatal(err)
 	}
 	options.Cluster.Topology, options.Cluster.RangeCount = "world8", 64
-	options.Scale, options.KeyCount, options.Seed, options.FaultDuration = 0.02, 3000, 1, 3*time.Second
+	options.Scale, options.KeyCount, options.Seed, options.FaultDuration = 0.02, cmp.Or(options.KeyCount, 3000), 1, 3*time.Second
 	options.OutputDirectory, options.Progress = outputDirectory, t.Output()
 	report, err := Run(t.Context(), options)
 	if err != nil {
@@ -55,6 +58,11 @@ func TestRelayScenarios(t *testing.T) {
 		Cluster:   devcluster.Options{NodesPerSite: 2, UsesTLS: true, Settings: []string{"copies_per_site=2"}},
 		Scenarios: []string{"node-n-pause", "node-n-crash"},
 	})
+}
+
+// Each of the five leaders gets twice the hash tags that a dictionary needs.
+func TestScenariosWithCompressedValues(t *testing.T) {
+	runSuite(t, Options{Values: workload.CardValues, KeyCount: 3 * 5 * 2 * compression.DefaultSampleCount, Scenarios: []string{"vv-wipe", "all-reboot"}})
 }
 
 func TestRandomFaults(t *testing.T) {

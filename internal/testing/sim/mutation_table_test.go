@@ -18,7 +18,7 @@ var mutations = []mutation{
 	{"leader-sites-change-unnoticed", "engine/replica/leader_sites.go", "if isChanged &&", "if false &&"},
 	{"leader-sites-without-standby", "cluster/topology/leader_sites.go", "|| slices.Contains(leaderSites, c.FindSite(node.Site).ReplacedSite)", ""},
 
-	{"dictionary-used-without-entry", "engine/replica/compression_write.go", "current := state.dictionaries.GetCurrent()", "current := e.compression.candidate"},
+	{"dictionary-used-without-entry", "engine/replica/compression_dictionary.go", "v.proposeData(data)", ""},
 	{"dictionary-in-log-ignored", "engine/replica/compression_dictionary.go", "if latest == nil {", "if true {"},
 	{"dictionary-deleted-while-stored", "engine/replica/compression_dictionary.go", "usage.isUsed[member.ID] ||", ""},
 	{"dictionary-use-after-scan-ignored", "engine/replica/compression_dictionary.go", "|| state.lastUseIndexes[member.ID] > usage.position.Index", ""},
