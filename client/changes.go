@@ -96,9 +96,6 @@ func (c *Client) FollowChanges(ctx context.Context, cursor Cursor, consumer Chan
 	if err != nil {
 		return err
 	}
-	if omission := stream.GetCoverage().Describe(); omission != "" {
-		slog.InfoContext(ctx, "the change stream of leasekv "+omission)
-	}
 	var savedAt time.Time
 	return stream.Read(ctx, changestream.ReadOptions{Cursor: start, Match: consumer.Pattern}, changestream.Consumer{
 		AddChanges: func(changes []changestream.Change) error {
@@ -160,6 +157,7 @@ func convertChanges(changes []changestream.Change) (converted []Change) {
 func (c *Client) connectChangeStream(ctx context.Context, keyspace string) (_ *changestream.Client, err error) {
 	options := changestream.Options{
 		Config: c.configuration, Site: c.site, Keyspace: keyspace, Access: security.ClientAccess{UserName: c.identity.UserName, Password: c.identity.Password},
+		ReportOmission: func(description string) { slog.InfoContext(ctx, "the change stream of leasekv "+description) },
 	}
 	if c.getTLSConfig != nil {
 		if options.Access.TLSConfig, err = c.getTLSConfig(); err != nil {

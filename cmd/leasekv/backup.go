@@ -31,10 +31,8 @@ func (f *dataAccessFlags) openBackupAndCluster(ctx context.Context, location str
 		options, err = f.loadOptions()
 	}
 	if err == nil {
+		options.ReportOmission = func(description string) { printWarning(formatOmission(description)) }
 		client, err = changestream.Connect(ctx, options)
-	}
-	if err == nil && describeOmission(client) != "" {
-		printWarning(describeOmission(client))
 	}
 	return store, options, client, err
 }

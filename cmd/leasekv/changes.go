@@ -46,12 +46,10 @@ func (f *keyOutputFlags) connect(ctx context.Context) (*changestream.Client, *sl
 	}
 	options.UnavailableTimeout = f.Timeout
 	logger := slog.New(handler)
+	options.ReportOmission = func(description string) { logger.Warn(formatOmission(description)) }
 	client, err := changestream.ConnectWithRetries(ctx, options, func(err error) {
 		logger.Warn("waiting for a node", "timeout", f.Timeout.String(), "error", err)
 	})
-	if err == nil && describeOmission(client) != "" {
-		logger.Warn(describeOmission(client))
-	}
 	return client, logger, err
 }
 

@@ -10,7 +10,7 @@ import (
 type dataAccessFlags struct {
 	ConfigPath string `name:"config" default:"cluster.toml" help:"Configuration of the cluster."`
 	Site       string `placeholder:"SITE" help:"Site to use (default: the one that answers first)."`
-	Keyspace   string `hidden:"" placeholder:"NAME" help:"The only keyspace to use (default: global). Run the command at one of its sites."`
+	Keyspace   string `placeholder:"NAME" help:"The only keyspace to use (default: global). Run the command at one of its sites."`
 	UserName   string `name:"user" env:"LEASEKV_USER" default:"app" help:"User whose key permissions apply. Its password file is in the credentials directory."`
 }
 
@@ -23,10 +23,7 @@ func (f *dataAccessFlags) loadOptions() (changestream.Options, error) {
 	return changestream.Options{Config: configuration, Access: access, Site: f.Site, Keyspace: f.Keyspace}, err
 }
 
-// describeOmission returns the empty string unless the cluster has regional keyspaces.
-func describeOmission(client *changestream.Client) string {
-	if description := client.GetCoverage().Describe(); description != "" {
-		return "this run " + description + "; each keyspace needs its own run, with --keyspace"
-	}
-	return ""
+// formatOmission takes the argument of changestream.Options.ReportOmission.
+func formatOmission(description string) string {
+	return "this run " + description + "; each keyspace needs its own run, with --keyspace"
 }

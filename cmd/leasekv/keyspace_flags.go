@@ -9,8 +9,8 @@ import (
 
 // keyspaceFlags are the flags of the commands that create a cluster.
 type keyspaceFlags struct {
-	Keyspaces          []string `name:"keyspace" hidden:"" sep:"none" placeholder:"NAME=PREFIX@SITE,..." help:"Keep the keys with a prefix at these sites, such as india=in:@mumbai,chennai,delhi. Repeatable."`
-	ForwardedKeyspaces []string `name:"forward-keyspace" hidden:"" placeholder:"NAME" help:"Let other sites forward this keyspace's commands, instead of refusing them."`
+	Keyspaces          []string `name:"keyspace" sep:"none" placeholder:"NAME=PREFIX@SITE,..." help:"Keep the keys with a prefix at these sites, such as india=in:@mumbai,chennai,delhi. Repeatable."`
+	ForwardedKeyspaces []string `name:"forward-keyspace" placeholder:"NAME" help:"Let other sites forward this keyspace's commands, instead of refusing them."`
 }
 
 func (f *keyspaceFlags) parseKeyspaces() (entries []config.KeyspaceEntry, _ error) {

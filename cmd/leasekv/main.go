@@ -31,7 +31,7 @@ type commandLine struct {
 	Bench       benchCommand       `cmd:"" help:"Run the purchase workload, check every reply and report latencies."`
 	Status      statusCommand      `cmd:"" help:"Show the state of every site."`
 	Node        nodeCommand        `cmd:"" help:"List, add, drain, remove and replace nodes."`
-	Keyspace    keyspaceCommand    `cmd:"" hidden:"" help:"List and create regional keyspaces, and change their sites and voters."`
+	Keyspace    keyspaceCommand    `cmd:"" help:"List and create regional keyspaces, and change their sites and voters."`
 	Site        siteCommand        `cmd:"" help:"Add and remove sites, and move the voter role."`
 	Export      exportCommand      `cmd:"" help:"Print the keys as of one time, as JSON Lines."`
 	Changes     changesCommand     `cmd:"" help:"Print each visible write as a line of JSON, until stopped."`

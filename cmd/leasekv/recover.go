@@ -31,7 +31,7 @@ type recoverCommand struct {
 	Kept              []string      `name:"keep" xor:"keep" placeholder:"NODE|SITE" help:"Where histories conflict, keep that of these nodes."`
 	Destroyed         []string      `xor:"destroyed" placeholder:"NODE|SITE|ID" help:"Remove these nodes, which will never run again. An ID names a node that was replaced or removed. Refused while any node hears from one."`
 	Absent            []string      `placeholder:"NODE|SITE" help:"Resume without these nodes, which do not answer and stay members. Pass it only with the current configuration file."`
-	Keyspaces         []string      `name:"keyspace" hidden:"" placeholder:"NAME" help:"Cover only these keyspaces, of which global has the keys without a prefix (default: all)."`
+	Keyspaces         []string      `name:"keyspace" placeholder:"NAME" help:"Cover only these keyspaces, of which global has the keys without a prefix (default: all)."`
 	AssumesPoweredOff bool          `name:"assume-powered-off" help:"Resume even if too few sites answer to stop the destroyed voters. If those still run, they serve stale reads and lose writes."`
 	IsJSON            bool          `name:"json" help:"Print the report as JSON, and the progress on standard error."`
 	Timeout           time.Duration `default:"5s" help:"How long to wait for each answer of a node."`

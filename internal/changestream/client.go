@@ -39,6 +39,9 @@ type Options struct {
 	Site string
 	// Keyspace names the only keyspace to read. The default is the global one.
 	Keyspace string
+	// ReportOmission, if not nil, gets Coverage.Describe of a cluster with regional keyspaces, and again when one is created.
+	// It may be called concurrently.
+	ReportOmission func(description string)
 	// UnavailableTimeout ends a read when no node has served one of the ranges for that long. The default is a minute.
 	UnavailableTimeout time.Duration
 }
@@ -78,6 +81,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	if c.site, err = c.selectSite(first.node.Site); err != nil {
 		return nil, err
 	}
+	c.reportOmission()
 	return c, nil
 }
 

@@ -96,6 +96,20 @@ func (c *Client) GetCoverage() (coverage Coverage) {
 	return coverage
 }
 
+func (c *Client) reportOmission() {
+	if description := c.GetCoverage().Describe(); description != "" && c.options.ReportOmission != nil {
+		c.options.ReportOmission(description)
+	}
+}
+
+// adoptCluster takes a later configuration that a read has found.
+func (c *Client) adoptCluster(cluster *topology.Cluster) {
+	previous := c.getCluster()
+	if c.laterCluster.Store(cluster); len(cluster.Keyspaces) > len(previous.Keyspaces) {
+		c.reportOmission()
+	}
+}
+
 func (c *Client) getKeyspaceName() string {
 	return cmp.Or(c.options.Keyspace, topology.GlobalKeyspaceName)
 }

@@ -187,7 +187,7 @@ func (r *reader) receiveProbeResult(result probeResult) error {
 	}
 	if result.reply.Cluster.GetID().Rank > r.cluster.GetID().Rank {
 		r.setCluster(result.reply.Cluster)
-		r.client.laterCluster.Store(result.reply.Cluster)
+		r.client.adoptCluster(result.reply.Cluster)
 		r.retainedAt = time.Time{}
 	}
 	if result.reply.CanServe && slices.EqualFunc(result.reply.KeyPatterns, r.client.initial.KeyPatterns, bytes.Equal) {

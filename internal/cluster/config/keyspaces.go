@@ -1,18 +1,13 @@
 package config
 
 import (
-	"errors"
 	"fmt"
-	"os"
 	"reflect"
 	"slices"
 	"strings"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
-
-// UnfinishedKeyspacesVariable is the environment variable with which tests enable [[keyspaces]] until every tool supports them.
-const UnfinishedKeyspacesVariable = "LEASEKV_UNFINISHED_KEYSPACES"
 
 // KeyspaceEntry is one [[keyspaces]] table.
 type KeyspaceEntry struct {
@@ -38,9 +33,6 @@ func ParseKeyspace(text string) (KeyspaceEntry, error) {
 func (f *File) addKeyspaces(cluster *topology.Cluster) (*topology.Cluster, error) {
 	if len(f.Keyspaces) == 0 {
 		return cluster, nil
-	}
-	if os.Getenv(UnfinishedKeyspacesVariable) == "" {
-		return nil, errors.New(`unknown key "keyspaces"`)
 	}
 	var keyspaces []topology.Keyspace
 	for _, entry := range f.Keyspaces {

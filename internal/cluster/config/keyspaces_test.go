@@ -10,7 +10,6 @@ import (
 )
 
 func TestEditedKeyspacesStopANode(t *testing.T) {
-	t.Setenv(UnfinishedKeyspacesVariable, "1")
 	build := func(definitions ...string) *Config {
 		file := NewFile()
 		file.RangeCount = 4

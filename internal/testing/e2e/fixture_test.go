@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/base/retry"
-	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/dev/devcluster"
 )
 
@@ -28,9 +27,6 @@ func TestMain(m *testing.M) {
 		build := exec.Command("go", "build", "-o", executable, "github.com/leasekv/leasekv/cmd/leasekv")
 		build.Stderr = os.Stderr
 		err = build.Run()
-	}
-	if err == nil {
-		err = os.Setenv(config.UnfinishedKeyspacesVariable, "1")
 	}
 	exitCode := 1
 	if err == nil {
