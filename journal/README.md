@@ -64,6 +64,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [The identity of data](data-identity.md)
 - [Membership changes](membership.md)
 - [Standby sites](standbys.md)
+- [Regional keyspaces: ranges, engines and creation](keyspaces.md)
 
 ## Users, settings and versions
 

@@ -73,6 +73,9 @@ func BootstrapCluster(ctx context.Context, configuration *config.Config, notInst
 			version = min(version, node.maxVersion)
 		}
 	}
+	if len(cluster.Keyspaces) > 0 && !version.SupportsKeyspaces() {
+		return 0, fmt.Errorf("keyspaces need cluster version %d, but a node supports only %d: upgrade it first", topology.ClusterVersion9, version)
+	}
 	participants = slices.DeleteFunc(participants, func(node *participant) bool { return !node.isVoter })
 	smallest := slices.MinFunc(participants, func(a, b *participant) int { return a.cpuCount - b.cpuCount })
 	shardCount := configuration.ChooseShardCount(smallest.cpuCount)

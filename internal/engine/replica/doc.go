@@ -1,7 +1,7 @@
 // Package replica implements the replication and lease protocol of one node, for all of its ranges.
 //
 // The engine is a deterministic state machine: time, randomness, the network and the disk are passed in, and it
-// starts no goroutine. docs/protocol.md states the rules R1 to R12 that the comments cite.
+// starts no goroutine. docs/protocol.md states the rules R1 to R13 that the comments cite.
 //
 // # Roles
 //
@@ -61,4 +61,5 @@
 // election_*.go chooses leaders, snapshot_*.go copies whole ranges, and recovery_*.go handles lost and restored
 // disks. expiry_*.go expires keys, clock_*.go checks the wall clock, and settings_*.go spreads the configuration and
 // the settings. health_*.go and congestion_*.go detect failed, slow and overloaded nodes. script.go paces Lua scripts.
+// keyspace*.go keeps a regional keyspace at its sites.
 package replica
