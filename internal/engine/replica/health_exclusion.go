@@ -72,8 +72,11 @@ func (e *Engine) summarizeVoterRoundTrips() (summary voterRoundTrips) {
 		if p.health >= impaired { // Its round trip can show that this node is not distant, but not that it is.
 			continue
 		}
-		summary.longest, summary.count = max(summary.longest, roundTrip), summary.count+1
-		if roundTrip > min(p.maxHolderRoundTrip+e.timing.GetRenewalInterval(), e.timing.GetMaxRoundTrip()) {
+		// Distant voters reply at every renewal. A late reply that silence follows shows an outage of the link instead.
+		if e.clock.now.Sub(p.lastReplyAt) < e.timing.GetSilenceTimeout() {
+			summary.longest = max(summary.longest, roundTrip)
+		}
+		if summary.count++; roundTrip > min(p.maxHolderRoundTrip+e.timing.GetRenewalInterval(), e.timing.GetMaxRoundTrip()) {
 			summary.lateCount++
 		}
 	}

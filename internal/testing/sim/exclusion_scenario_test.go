@@ -64,6 +64,17 @@ var exclusionScenarios = []scenario{
 			s.failf("exclusion", "node 3 has an ExclusionCount of %d, expected 0", count)
 		}
 	}},
+	{"interrupted-outage-is-no-long-round-trip", 3, 2, nil, func(s *simulation) {
+		// The replies that arrive between the two stalls are a second late.
+		for _, duration := range []time.Duration{time.Second, 1200 * time.Millisecond} {
+			s.addLinkFault(duration, linkFault{isStalled: true, isAffected: func(from, to *node, _ transport.Channel) bool { return from.id == 4 || to.id == 4 }})
+			s.runFor(duration + time.Millisecond)
+		}
+		s.runFor(s.leasePeriod / 2)
+		if count := s.getNode(4).process.engine.GetStatus().ExclusionCount; count != 0 {
+			s.failf("exclusion", "node 4 has an ExclusionCount of %d, expected 0", count)
+		}
+	}},
 	{"common-lag-excludes-nobody", 3, 3, nil, func(s *simulation) {
 		s.stallFeeds(4, 5, 6)
 		for _, id := range (nodeIDs{4, 5, 6}) {

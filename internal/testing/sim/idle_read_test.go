@@ -6,11 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/dev/wan"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 // TestLeasesThroughConsecutiveFaults starts each episode as soon as every node is ready, so that the state which one
@@ -32,11 +30,7 @@ func TestLeasesThroughConsecutiveFaults(t *testing.T) {
 				f.runFor(f.leasePeriod / 2)
 				f.waitUntilServing()
 				if e.unleasedTime > 0 {
-					var reporter assert.TestingT = t
-					if seed == 27 {
-						reporter = knownissue.ExpectIntermittentFailure(t, "consecutive-faults-end-lease")
-					}
-					reporter.Errorf("seed %d,%s after%s: untouched nodes lack a lease for %v (first %s)", seed, e.name, previous, e.unleasedTime, e.firstUnleasedDetail)
+					t.Errorf("seed %d,%s after%s: untouched nodes lack a lease for %v (first %s)", seed, e.name, previous, e.unleasedTime, e.firstUnleasedDetail)
 				}
 				previous = e.name
 			}
