@@ -45,7 +45,6 @@ These were tried on later builds:
 - Reads that a neighbor forwards to a restarted voter can fail if that voter needs over 0.7 s to reach the others (reproduced, as at b1d367f).
 - Around SIGTERM restarts with two nodes a site on shared CPUs, reads of idle keys took over 100 ms in 6 of 25 episodes, against 2 of 25 at b1d367f. One proxied `DEL` was answered after 4.28 s.
 - Beside 200 connections that write values of 1 MB, 98% of small ordinary writes were refused on real processes. [The fix](saturated-voters.md#large-writes) is measured only in the simulator, and does not protect small writes that are pipelined.
-- `TestNetworkOverloadDelaysNoRead/most_sites` has a read of 88 ms, against its limit of 60 (reproduced, untraced).
 - At three times the write capacity of four shared CPUs, check p99 was 35 ms, against 18 to 24 at b1d367f. One disturbed run at six times had 310 ms and 2,200 writes a second, against 41 ms and 9,400.
 - With two clusters on four CPUs and no fault, 24% and 52% of the writes were refused (no control). In such runs, 11 episodes had a read of an idle key that took 107 to 632 ms; a paired control had none.
 - On fresh seeds, `TestFaultDuringElection` has a write of 2.1 to 2.3 s in 2 of 400.

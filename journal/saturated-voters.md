@@ -54,3 +54,14 @@ It now needs a rise of the load, and ends at most 6 s after it. With 2 s, a doub
 
 **Failed.** A bulk load overshoots one site's slow link, and delays reads there by 400 ms. Extending the margin for that link, with the slow growth of the ordinary rate, gave 103 to 448 ms in four seeds.
 It also added 280 ms to every site's writes for 3 s, so it was removed.
+
+## Real processes
+
+Eight nodes with the round trips of `world8` shared four CPUs, under 1,500 checks and 600 writes a second. A cgroup quota then left each voter a share of the CPU time that it had used, for 16 s.
+The build includes the [pacing by the backlog](bugs/overload-tests-depend-on-seed.md). No run had a failed check at a non-voter, an `UNCERTAIN` write or an election.
+
+| Share | Check p99, ms | Of a key with 100 writes a second | Refused writes | Write p50, ms |
+|---|---|---|---|---|
+| All | 8.7 | 6.2 | 0 | 527 |
+| 60% | 20.4 and 5.0 | 124 and 29 | 0.8% and 0 | 748 and 644 |
+| 40% | 8.7 | 61 | 1.8% | 960 |

@@ -14,8 +14,15 @@ Pacing by a backlog stops at 75 ms, because a grant has only 150 to 250 ms of sl
 
 ## Most sites' links are full
 
-`TestNetworkOverloadDelaysNoRead/most_sites` had two causes.
+`TestNetworkOverloadDelaysNoRead/most_sites` allows reads of 60 ms, and had one of 88. Each row adds to the previous ones.
 
-- After the first congestion, the limits grew again. Three leaders saw a queue at only a minority of the sites, and took their usage as steady. That became their lowest limit, so a queue of 150 ms stood for seconds.
-  The steady usage now ignores such rounds for 10 s after a congestion of links.
-- A leader whose own link is full receives too few writes to see their rise, and so started no margin. It now sees the rise in the entries of all leaders.
+| Cause | Change | Slowest read of each seed, in ms |
+|---|---|---|
+| After the first congestion the limits grew again. Three leaders saw a queue at only a minority of the sites, and took their usage as steady. That became their lowest limit, so a queue of 150 ms stood for seconds | The steady usage ignores such rounds for 10 s after a congestion of links | 69, 17, 25, 52 |
+| A leader whose own link is full receives too few writes to see their rise | The current round of all leaders counts, and the lead follows in the same tick | 69, 64, 100, 102, 26, 25, 54, 25. No gain: the entries that wait are proposed a round trip before the congestion is reported |
+| The same. And the limits of the other leaders grow until most sites have a queue, by when that of the slowest is 200 ms | A steep rise of all leaders starts the margin without a congestion. It also applies while writes wait for a limit that links have caused, and any node has a queue | 26, 11, 79, 9, 11, 15, 47, 30 |
+
+The last change raises the write p50 during that overload from about 690 to 780 ms.
+
+**Not fixed.** The read of 79 ms is at the farthest leader, in the first second. It learns of the rise 0.3 s after the others. Its entries are then released by the other voters,
+but its own commit waits for acknowledgements that queue on its link. A voter could commit by the others' watermarks, as a non-voter does; that is not built.

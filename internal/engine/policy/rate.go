@@ -125,7 +125,7 @@ func (c *rateController) updateRates(now clock.Instant, feedback Feedback, hasQu
 		c.roundStartedAt = now
 		c.finishRound(elapsed, feedback, hasQueue)
 	}
-	c.updateMargin(now, feedback)
+	c.updateMargin(now, feedback, hasQueue)
 	if feedback.Congestion < MildCongestion {
 		c.undoSpuriousDecrease()
 		return
@@ -261,8 +261,17 @@ func (c *rateController) recordCost(class Class, cost Cost) {
 	c.rise.credit -= cost
 }
 
+// getClusterPeak includes the current round, once that is long enough to span several batches of each leader.
+func (c *rateController) getClusterPeak(now clock.Instant, feedback Feedback) float64 {
+	usage := c.clusterUsage
+	if elapsed := now.Sub(c.roundStartedAt); elapsed > feedback.Delay/2 {
+		usage.finishRound(feedback.AppendedCost, elapsed)
+	}
+	return max(usage.getLast(), c.clusterUsage.getPeak())
+}
+
 // updateMargin starts the margin of the lead with a steep rise, and prolongs it while the queues of that rise drain.
-func (c *rateController) updateMargin(now clock.Instant, feedback Feedback) {
+func (c *rateController) updateMargin(now clock.Instant, feedback Feedback, hasQueue bool) {
 	const roundCount = transientRoundCount + 1
 	bulkUsage := c.usage[BulkClass].getSustained(roundCount)
 	if now < c.bulk.slowGrowthEndsAt {
@@ -270,13 +279,17 @@ func (c *rateController) updateMargin(now clock.Instant, feedback Feedback) {
 	}
 	knownUsage := max(c.usage[OrdinaryClass].getSustained(roundCount), c.steadyUsage, c.limit, minRate) + bulkUsage
 	isCongested := feedback.Congestion >= MildCongestion
-	// A congestion at the usual load is a fault of the congested nodes, and no reason to delay the writes of all sites.
 	// The usage of all leaders varies less than that of one, whose own congested link can also hide a rise from it.
-	isFirstRound := c.limit == 0 || c.undo != nil && c.undo.limit == 0
-	exceedsCapacity := isCongested && isFirstRound && !c.canBulkYield() && c.clusterUsage.getPeak() > steadyHeadroom*c.steadyPeak
-	if c.rise.addCredit(now, maxRiseFactor*knownUsage, 2*burstDuration) < 0 || exceedsCapacity {
+	clusterPeak, isFirstRound := c.getClusterPeak(now, feedback), c.limit == 0 || c.undo != nil && c.undo.limit == 0
+	hasBulkLoad := feedback.HasBulkBacklog || c.usage[BulkClass].getPeak() > 0
+	isClusterRise := c.limit == 0 && !hasBulkLoad && clusterPeak > maxRiseFactor*max(c.steadyPeak, minRate*float64(feedback.LeaderCount))
+	// A congestion at the usual load is a fault of the congested nodes, and no reason to delay the writes of all sites.
+	exceedsCapacity := isCongested && isFirstRound && !c.canBulkYield() && clusterPeak > steadyHeadroom*c.steadyPeak
+	// While the limit probes the capacity of most sites' links, the queues of the slowest grow faster than the measured lead.
+	probesLinks := hasQueue && c.limit != 0 && c.episode.hadTransitQueue && feedback.Congestion != NoCongestion && feedback.Utilization <= busyUtilization
+	if c.rise.addCredit(now, maxRiseFactor*knownUsage, 2*burstDuration) < 0 || isClusterRise || exceedsCapacity {
 		c.rise.credit, c.lastRiseAt, c.marginEndsAt = 0, now, now.Add(feedback.Delay)
-	} else if isCongested && now < c.marginEndsAt && now.Sub(c.lastRiseAt) < maxMarginExtension {
+	} else if probesLinks || isCongested && now < c.marginEndsAt && now.Sub(c.lastRiseAt) < maxMarginExtension {
 		c.marginEndsAt = now.Add(feedback.Delay)
 	}
 }

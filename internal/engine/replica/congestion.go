@@ -177,6 +177,7 @@ func (e *Engine) updateCongestion() {
 	} else if e.clock.now.Sub(e.congestionMonitor.lastUncongestedAt) > e.timing.GetMaxRoundTrip() || e.isOverloadRecent() {
 		e.congestionMonitor.lastOverloadAt = e.clock.now
 	}
+	previousMargin := e.getOverloadLeadMargin()
 	e.leadership.admission.UpdateRates(e.clock.now, policy.Feedback{
 		Congestion:      e.congestionMonitor.detector.DetectCongestion(e.clock.now, e.timing, load.nodes),
 		HasTransitQueue: e.congestionMonitor.detector.HasTransitQueue(), HasDelayedReads: e.options.HasDelayedReads,
@@ -185,7 +186,9 @@ func (e *Engine) updateCongestion() {
 		LeaderCount: load.voterCount, HasBulkBacklog: load.bulkOriginCount > 0, Delay: e.grants.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),
 	})
 	e.congestionMonitor.originLimits = e.leadership.admission.GetOriginLimits(load.demands, cmp.Or(load.bulkOriginCount, min(len(load.nodes), maxStartingBulkOriginCount)))
-	e.updateFlushInterval()
+	if e.updateFlushInterval(); e.getOverloadLeadMargin() > previousMargin { // The queues grow further until the next tick.
+		e.updateLead()
+	}
 }
 
 // isOverloadRecent reports whether most voters, or most sites, were congested within the last period.

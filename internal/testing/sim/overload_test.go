@@ -234,11 +234,7 @@ func TestNetworkOverloadDelaysNoRead(t *testing.T) {
 				measureLoads(s, 4*time.Second, writes)
 				require.Zero(t, writes.failureCount)
 				require.Zero(t, reads.failureCount)
-				var latencyTest assert.TestingT = t
-				if name == "most sites" {
-					latencyTest = knownissue.ExpectIntermittentFailure(t, "write-overload-of-slow-links")
-				}
-				assert.Less(latencyTest, reads.maxLatency, 60*time.Millisecond)
+				require.Less(t, reads.maxLatency, 60*time.Millisecond)
 			})
 		})
 	}
