@@ -1,12 +1,14 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/text/encoding"
 
 	"github.com/leasekv/leasekv/internal/base/wire"
@@ -84,6 +86,8 @@ func (s *FileSource) readBatches(ctx context.Context, checkpoint *Checkpoint, ad
 	var hash xxh3.Hasher
 	var itemCount int
 	var encoded []byte
+	var adding errgroup.Group // Adds one batch while the next is read.
+	defer func() { err = cmp.Or(adding.Wait(), err) }()
 	for err == nil {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
@@ -102,6 +106,9 @@ func (s *FileSource) readBatches(ctx context.Context, checkpoint *Checkpoint, ad
 		}
 		itemCount += len(items)
 		position := fmt.Sprintf("%d:%016x", itemCount, hash.Sum64())
+		if err := adding.Wait(); err != nil {
+			return err
+		}
 		switch {
 		case resumePosition != "":
 			if position == resumePosition {
@@ -117,9 +124,7 @@ func (s *FileSource) readBatches(ctx context.Context, checkpoint *Checkpoint, ad
 		default:
 			startedPositions = startedPositions[1:]
 		}
-		if err := addBatch(batch{items, position}); err != nil {
-			return err
-		}
+		adding.Go(func() error { return addBatch(batch{items, position}) })
 	}
 	if !errors.Is(err, io.EOF) {
 		return err

@@ -7,13 +7,11 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"runtime"
 	"sync"
 
 	"github.com/leasekv/leasekv/internal/datatools/jsonlines"
 )
-
-// parserCount goroutines parse a batch, because one is slower than a cluster.
-const parserCount = 4
 
 // jsonObjectPattern does not match a key with a hash tag.
 var jsonObjectPattern = regexp.MustCompile(`^\s*\{\s*"`)
@@ -41,6 +39,7 @@ func (r *jsonLinesReader) readItems() (items []item, err error) {
 	}
 	unknownNames := make([][]string, len(items))
 	var parsers sync.WaitGroup
+	parserCount := runtime.GOMAXPROCS(0) // One parser is slower than a cluster.
 	for firstIndex := range parserCount {
 		parsers.Go(func() {
 			for index := firstIndex; index < len(items); index += parserCount {

@@ -2,12 +2,15 @@ package jsonlines
 
 import (
 	"bytes"
-	"encoding/json"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/storage"
@@ -29,11 +32,11 @@ func ParseObject(line []byte) (record changestream.Record, unknownNames []string
 	if !bytes.HasPrefix(bytes.TrimSpace(line), []byte("{")) {
 		return record, nil, errors.New("the line is not a JSON object")
 	}
-	var members map[string]json.RawMessage
-	if err := json.Unmarshal(line, &members); err != nil {
+	members, err := parseMembers(line)
+	if err != nil {
 		return record, nil, fmt.Errorf("invalid JSON: %w", err)
 	}
-	fields := map[string]json.RawMessage{}
+	fields := map[string]jsontext.Value{}
 	for name, content := range members {
 		if lowerName := strings.ToLower(name); !slices.Contains(memberNames, lowerName) {
 			unknownNames = append(unknownNames, name)
@@ -53,7 +56,13 @@ func ParseObject(line []byte) (record changestream.Record, unknownNames []string
 	return record, unknownNames, err
 }
 
-func parseFields(fields map[string]json.RawMessage) (record changestream.Record, err error) {
+// parseMembers keeps the last of equal names, and leaves unpaired surrogates to getText.
+func parseMembers(object []byte) (members map[string]jsontext.Value, _ error) {
+	err := json.Unmarshal(object, &members, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	return members, err
+}
+
+func parseFields(fields map[string]jsontext.Value) (record changestream.Record, err error) {
 	if record.Key, err = parseBytesField("key", fields["key"], fields["key_base64"]); err != nil {
 		return record, err
 	}
@@ -68,46 +77,43 @@ func parseFields(fields map[string]json.RawMessage) (record changestream.Record,
 	}
 	record.Exists = true
 	if !isAbsent(fields["expires_at"]) {
-		record.ExpiresAt, err = ParseExpiry(string(getText(fields["expires_at"])))
+		text, _ := getText(fields["expires_at"]) // A replacement character is in no valid time.
+		record.ExpiresAt, err = ParseExpiry(string(text))
 	}
 	return record, err
 }
 
-func isAbsent(field json.RawMessage) bool { return field == nil || string(field) == "null" }
+func isAbsent(field jsontext.Value) bool { return field == nil || string(field) == "null" }
 
 // getText returns the content of a valid JSON string, and the source text of any other value, so a number keeps its digits.
-func getText(field json.RawMessage) []byte {
+// isExact is false if the string has an unpaired surrogate, which becomes a replacement character.
+func getText(field jsontext.Value) (text []byte, isExact bool) {
 	switch {
 	case field[0] != '"':
-		return field
-	case !bytes.ContainsRune(field, '\\'):
-		return field[1 : len(field)-1]
+		return field, true
+	case bytes.IndexByte(field, '\\') < 0:
+		return field[1 : len(field)-1], true
 	}
-	var text string
-	_ = json.Unmarshal(field, &text) // The whole line was validated.
-	return []byte(text)
+	text, err := jsontext.AppendUnquote(make([]byte, 0, len(field)), field)
+	return text, err == nil
 }
 
-func countReplacementCharacters(text []byte) int {
-	count := bytes.Count(text, []byte("\ufffd"))
-	if bytes.Contains(text, []byte(`\u`)) {
-		count += bytes.Count(bytes.ToLower(text), []byte(`\ufffd`))
-	}
-	return count
-}
-
-func parseBytesField(name string, plain, encoded json.RawMessage) (content []byte, err error) {
+func parseBytesField(name string, plain, encoded jsontext.Value) (content []byte, err error) {
 	switch {
 	case isAbsent(plain) && isAbsent(encoded):
 		return nil, fmt.Errorf("%s is missing or null", name)
 	case isAbsent(encoded):
-		if content = getText(plain); countReplacementCharacters(content) > countReplacementCharacters(plain) {
+		var isExact bool
+		if content, isExact = getText(plain); !isExact {
 			return nil, fmt.Errorf("%[1]s has an unpaired surrogate; put bytes that are not UTF-8 in %[1]s_base64", name)
 		}
 	case !isAbsent(plain):
 		return nil, fmt.Errorf("the record has both %[1]s and %[1]s_base64", name)
-	case encoded[0] != '"' || json.Unmarshal(encoded, &content) != nil:
-		return nil, fmt.Errorf("%s_base64 is not a string in standard Base64", name)
+	default:
+		text, _ := getText(encoded) // A replacement character is not Base64.
+		if content, err = base64.StdEncoding.AppendDecode([]byte{}, text); err != nil || encoded[0] != '"' {
+			return nil, fmt.Errorf("%s_base64 is not a string in standard Base64", name)
+		}
 	}
 	return content, nil
 }

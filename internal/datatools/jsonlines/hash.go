@@ -2,10 +2,11 @@ package jsonlines
 
 import (
 	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/leasekv/leasekv/internal/redis/hashvalue"
 )
@@ -27,24 +28,27 @@ func appendHash(buffer []byte, hash hashvalue.Hash) []byte {
 }
 
 // parseHash takes the members fields and fields_base64, of which at least one is present.
-func parseHash(plain, encoded json.RawMessage) (hashvalue.Hash, error) {
+func parseHash(plain, encoded jsontext.Value) (hashvalue.Hash, error) {
 	memberName, object, isBase64 := "fields", plain, isAbsent(plain)
 	if isBase64 {
 		memberName, object = "fields_base64", encoded
 	} else if !isAbsent(encoded) {
 		return nil, errors.New("the record has both fields and fields_base64")
 	}
-	var members map[string]json.RawMessage
-	if json.Unmarshal(object, &members) != nil || len(members) == 0 {
+	members, err := parseMembers(object)
+	if err != nil || len(members) == 0 {
 		return nil, fmt.Errorf("%s is not an object with at least one member", memberName)
 	}
-	fields, replacementCount := make([]hashvalue.Field, 0, len(members)), 0
+	if !object.IsValid(jsontext.AllowDuplicateNames(true)) {
+		return nil, errors.New("fields has an unpaired surrogate; put bytes that are not UTF-8 in fields_base64")
+	}
+	fields := make([]hashvalue.Field, 0, len(members))
 	for name, value := range members {
 		if isAbsent(value) {
 			return nil, fmt.Errorf("the value of field %.64q is null", name)
 		}
-		field := hashvalue.Field{Name: []byte(name), Value: getText(value)}
-		replacementCount += countReplacementCharacters(field.Name) + countReplacementCharacters(field.Value)
+		text, _ := getText(value) // The object has no unpaired surrogate.
+		field := hashvalue.Field{Name: []byte(name), Value: text}
 		if isBase64 {
 			var nameErr, valueErr error
 			field.Name, nameErr = base64.StdEncoding.DecodeString(name)
@@ -53,9 +57,6 @@ func parseHash(plain, encoded json.RawMessage) (hashvalue.Hash, error) {
 			}
 		}
 		fields = append(fields, field)
-	}
-	if replacementCount > countReplacementCharacters(object) {
-		return nil, errors.New("fields has an unpaired surrogate; put bytes that are not UTF-8 in fields_base64")
 	}
 	return hashvalue.Build(fields), nil
 }

@@ -26,9 +26,19 @@ func TestParseRecordKeepsSourceTextOfOtherTypes(t *testing.T) {
 	require.Equal(t, changestream.Record{Key: []byte("12345678901234567890"), Value: []byte(`{"limit": 1.50}`), Exists: true}, record)
 }
 
+func TestParseRecordKeepsLastOfEqualNames(t *testing.T) {
+	record, err := ParseRecord([]byte(`{"key":"a","value":{"a":1},"value":{"b":1,"b":"\udc80"},"key":"\ud83d\ude00\ufffd","\udc80":1}`))
+	require.NoError(t, err)
+	require.Equal(t, changestream.Record{Key: []byte("\U0001f600\ufffd"), Value: []byte(`{"b":1,"b":"\udc80"}`), Exists: true}, record)
+}
+
 func TestParseRecordNamesCause(t *testing.T) {
 	for line, expected := range map[string]string{
 		`{"key":"a\udc80","value":1}`:          "unpaired surrogate",
+		`{"key":"a","value":"\ud800"}`:         "unpaired surrogate",
+		`{"key":"a","value":"\ud800\u0041"}`:   "unpaired surrogate",
+		`{"key":"a","value":"\ud800x"}`:        "unpaired surrogate",
+		`{"key":"a","value_base64":1234}`:      "value_base64 is not",
 		`[1]`:                                  "not a JSON object",
 		`{"key":"a","value":"b"} x`:            "invalid JSON",
 		`{"value":"b"}`:                        "key is missing",
