@@ -76,6 +76,11 @@ func (m *SnapshotChunk) AddWrite(write *storage.Write) {
 	m.writes = keyvalue.AppendWrite(wire.AppendUvarints(m.writes, write.Version), write)
 }
 
+// Reset empties the chunk, and keeps its memory.
+func (m *SnapshotChunk) Reset(token, sequence uint64) {
+	*m = SnapshotChunk{Token: token, Sequence: sequence, writes: m.writes[:0]}
+}
+
 // GetCost returns the share of the snapshot window that the chunk takes, which is about its size.
 func (m *SnapshotChunk) GetCost() uint64 { return uint64(len(m.Metadata)+len(m.writes)) + 64 }
 

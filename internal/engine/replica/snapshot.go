@@ -12,7 +12,11 @@ import (
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
-const snapshotChunkBytes = 256 << 10
+const (
+	snapshotChunkBytes = 256 << 10
+	// maxStepChunkCount bounds the chunks of one task. Between two tasks, a loaded engine can take several milliseconds.
+	maxStepChunkCount = 8
+)
 
 // snapshotSender sends snapshots to one holder, one range at a time.
 type snapshotSender struct {
@@ -32,6 +36,7 @@ type snapshotTransfer struct {
 	metadata   []byte
 	afterIndex uint64
 	cursor     storage.Cursor
+	chunk      message.SnapshotChunk // The latest one.
 	isStarted  bool
 	isBusy     bool // Work outside the engine owns the fields above.
 
@@ -51,15 +56,20 @@ func (r *replica) queueSnapshot(s *voterStream, isDelta bool) {
 	r.engine.continueSnapshots(s)
 }
 
-// hasSnapshotCapacity divides the minimum window among the shards. Their chunks share one queue, in which they must not wait
+// countSendableChunks divides the minimum window among the shards. Their chunks share one queue, in which they must not wait
 // until isSnapshotStalled.
-func (e *Engine) hasSnapshotCapacity(s *voterStream) bool {
-	return e.hasWindowCapacity(&s.snapshots.window) && s.snapshots.window.GetUnconfirmedBytes() < s.snapshots.window.GetSharedSize(e.options.Shard.Count)
+func (e *Engine) countSendableChunks(s *voterStream) (chunkCount int) {
+	window := s.snapshots.window
+	for ; chunkCount < maxStepChunkCount && e.hasWindowCapacity(&window) && window.GetUnconfirmedBytes() < window.GetSharedSize(e.options.Shard.Count); chunkCount++ {
+		window.SentBytes += snapshotChunkBytes
+	}
+	return chunkCount
 }
 
 // continueSnapshots starts the next step of the stream's transfers, unless one is running or the window is full.
 func (e *Engine) continueSnapshots(s *voterStream) {
-	if s.snapshots.transfer != nil && s.snapshots.transfer.isBusy || !e.hasSnapshotCapacity(s) {
+	chunkCount := e.countSendableChunks(s)
+	if s.snapshots.transfer != nil && s.snapshots.transfer.isBusy || chunkCount == 0 {
 		return
 	}
 	for s.snapshots.transfer == nil && len(s.snapshots.queue) > 0 {
@@ -77,7 +87,7 @@ func (e *Engine) continueSnapshots(s *voterStream) {
 		holder.stopFeed() // The holder follows again once it has installed the snapshot.
 	}
 	if t := s.snapshots.transfer; t != nil && !t.isBusy {
-		e.sendChunk(s, t)
+		e.sendChunks(s, t, chunkCount)
 	}
 }
 
@@ -121,34 +131,43 @@ func (e *Engine) Close() {
 	e.openTransfers = nil
 }
 
-func (e *Engine) sendChunk(s *voterStream, t *snapshotTransfer) {
+func (e *Engine) sendChunks(s *voterStream, t *snapshotTransfer, chunkCount int) {
 	t.isBusy = true
 	s.snapshots.chunkSequence++
-	chunk := &message.SnapshotChunk{Token: s.state.GetToken(), Sequence: s.snapshots.chunkSequence}
-	var payload []byte
-	var isAborted bool
+	token, sequence, maxCost := s.state.GetToken(), s.snapshots.chunkSequence, uint64(chunkCount)*snapshotChunkBytes
+	var payloads [][]byte
+	var cost uint64
+	var isComplete bool
 	e.run(ReadQueue, func() error {
-		err := t.fillChunk(chunk)
-		if isAborted = errors.Is(err, storage.ErrCursorOutdated); isAborted {
-			// An empty chunk after a gap makes the holder ask again, as after a lost chunk.
-			chunk, err = &message.SnapshotChunk{Token: chunk.Token, Sequence: chunk.Sequence + 1}, nil
+		for ; cost < maxCost && !isComplete; sequence++ {
+			t.chunk.Reset(token, sequence)
+			err := t.fillChunk()
+			if isComplete = t.chunk.IsLast; errors.Is(err, storage.ErrCursorOutdated) {
+				t.chunk.Reset(token, sequence+1) // An empty chunk after a gap makes the holder ask again, as after a lost chunk.
+				isComplete = true
+			} else if err != nil {
+				return err
+			}
+			payloads, cost = append(payloads, t.chunk.AppendTo(nil, t.replica.id)), cost+t.chunk.GetCost()
 		}
-		payload = chunk.AppendTo(nil, t.replica.id)
-		return err
+		return nil
 	}, func() {
 		if s.snapshots.transfer == t {
-			s.snapshots.chunkSequence = chunk.Sequence
+			s.snapshots.chunkSequence = t.chunk.Sequence
 			if s.snapshots.window.GetUnconfirmedBytes() == 0 {
 				s.snapshots.lastConfirmedAt = e.clock.now
 			}
-			s.snapshots.window.SentBytes += chunk.GetCost()
-			e.options.Network.Send(s.peer.id, transport.SnapshotChannel, payload)
+			s.snapshots.window.SentBytes += cost
+			for _, payload := range payloads {
+				e.options.Network.Send(s.peer.id, transport.SnapshotChannel, payload)
+			}
 		}
-		e.finishTransferStep(s, t, chunk.IsLast || isAborted)
+		e.finishTransferStep(s, t, isComplete)
 	})
 }
 
-func (t *snapshotTransfer) fillChunk(chunk *message.SnapshotChunk) error {
+func (t *snapshotTransfer) fillChunk() error {
+	chunk := &t.chunk
 	if !t.isStarted {
 		t.isStarted = true
 		chunk.Position, chunk.AfterIndex, chunk.TombstoneFloor, chunk.Metadata = t.position, t.afterIndex, t.cursor.GetTombstoneFloor(), t.metadata

@@ -144,7 +144,9 @@ func TestSnapshotEndsBeforeItPausesItsSource(t *testing.T) {
 func TestShardsShareInitialSnapshotWindow(t *testing.T) {
 	e, s := newTestCluster(t).nodes[0].engine, &voterStream{}
 	s.snapshots.window.SentBytes = policy.MinFlowWindow / 8
-	require.True(t, e.hasSnapshotCapacity(s))
+	require.Equal(t, maxStepChunkCount, e.countSendableChunks(s))
+	e.options.Shard.Count = 4
+	require.Equal(t, 2, e.countSendableChunks(s))
 	e.options.Shard.Count = 8
-	require.False(t, e.hasSnapshotCapacity(s))
+	require.Zero(t, e.countSendableChunks(s))
 }
