@@ -51,9 +51,10 @@ const (
 	QueueCount
 )
 
-// GetPriority returns the priority of the queue's completions. Reads and compression are clients' work.
+// GetPriority returns the priority of the queue's completions. Reads are clients' work. A compression's completion is short,
+// and its few workers must not wait for it.
 func (q Queue) GetPriority() callqueue.Priority {
-	if q == ReadQueue || q == LargeReadQueue || q == RepairQueue || q == CompressionQueue {
+	if q == ReadQueue || q == LargeReadQueue || q == RepairQueue {
 		return callqueue.ClientPriority
 	}
 	return callqueue.LeasePriority

@@ -108,9 +108,10 @@ func (v *voter) admitProposal(p *proposal) {
 	if !v.isDelayedByElection(p) {
 		p.offset = e.leadership.admission.AdmitWrite(e.clock.now, getFlow(p.request).Class, len(p.Payload))
 	}
-	v.prepareValues(p)
 	v.proposals = append(v.proposals, p)
-	v.markDirty()
+	if v.prepareValues(p); !p.isCompressing() { // An earlier flush would delay the one that can append it.
+		v.markDirty()
+	}
 }
 
 // refuseWaitingProposal keeps a proposal that was resent, since another copy of it may be in the log.
