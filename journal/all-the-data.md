@@ -7,6 +7,6 @@ at each site without a failed request? Does that still hold through a power loss
 
 One machine cannot answer it. A compressed copy takes over 200 GB, and the 32-core machine has 75 GB of free disk, so it holds one node's share at most.
 
-**The smallest cluster.** A borrowed machine has 24 GB of free disk, and a node needs 1.6 times its data and 2 GB more. That is about 17 million keys, or 18 machines for a copy.
-`copies_per_site` applies to every site, and hedging at the edge site needs two, so each of the four sites takes 36 machines. Two cores suffice for a thirty-sixth of a site's load.
-Three generators of four cores at each site make 156 machines and 336 cores.
+**The smallest cluster.** A borrowed machine has 24 GB of free disk, and a node needs 1.6 times its data and 2 GB more. One node on this machine took 1.3 KB of that for each key, so a machine holds about 14 million keys with a margin.
+`copies_per_site` applies to every site, and hedging at the edge site needs two, so each of the four sites takes 43 machines. Two cores suffice for a node's share of the load.
+Three generators of four cores at each site, and one machine for the export, make 185 machines and 400 cores.
