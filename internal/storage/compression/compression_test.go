@@ -120,6 +120,17 @@ func TestSamplerCountsEachHashTagOnce(t *testing.T) {
 	require.Len(t, sampler.AddValue([]byte("last"), value, 2), 2)
 }
 
+func TestSamplerTakesEveryKindOfACardsRecords(t *testing.T) {
+	var sampler Sampler
+	var samples [][]byte
+	for index := 0; samples == nil; index++ {
+		samples = sampler.AddValue(fmt.Appendf(nil, "{card:%d}:%d", index/3, index%3), []byte{byte(index % 3)}, 600)
+	}
+	for kind := range byte(3) {
+		require.InDelta(t, 200, bytes.Count(slices.Concat(samples...), []byte{kind}), 40)
+	}
+}
+
 func TestOnlyAClearImprovementReplacesADictionary(t *testing.T) {
 	current, cards := getCardDictionary(), generateCards(1000, 100, false)
 	require.Nil(t, new(Registry).TrainCandidate(cards, current))

@@ -21,24 +21,34 @@ const (
 // Sampler collects the values on which the next dictionary is trained.
 type Sampler struct {
 	samples      [][]byte
-	sampledTags  map[uint64]bool
+	tags         map[uint64]*sampledTag
 	skippedCount int // Still to be skipped.
 }
 
+type sampledTag struct {
+	sampleIndex int
+	valueCount  uint64
+}
+
 // AddValue returns the samples once it has sampleCount of them. They have distinct hash tags, so that all keys of a card count as one.
+// Each value of a tag is equally likely to be its sample: the first one would always be the same kind of record.
 func (s *Sampler) AddValue(key, value []byte, sampleCount int) (samples [][]byte) {
 	if s.skippedCount > 0 {
 		s.skippedCount--
 		return nil
 	}
-	tag := xxh3.Hash(topology.GetHashTag(key))
-	if s.sampledTags[tag] {
-		return nil
+	if s.tags == nil {
+		s.tags = map[uint64]*sampledTag{}
 	}
-	if s.sampledTags == nil {
-		s.sampledTags = map[uint64]bool{}
+	hash := xxh3.Hash(topology.GetHashTag(key))
+	tag := s.tags[hash]
+	if tag == nil {
+		tag = &sampledTag{sampleIndex: len(s.samples)}
+		s.tags[hash], s.samples = tag, append(s.samples, nil)
 	}
-	s.sampledTags[tag], s.samples = true, append(s.samples, bytes.Clone(value[:min(len(value), maxSampleSize)]))
+	if tag.valueCount++; xxh3.HashSeed(key, tag.valueCount)%tag.valueCount == 0 {
+		s.samples[tag.sampleIndex] = bytes.Clone(value[:min(len(value), maxSampleSize)])
+	}
 	if len(s.samples) >= sampleCount {
 		samples, *s = s.samples, Sampler{skippedCount: skipFactor * sampleCount}
 	}
