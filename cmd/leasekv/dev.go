@@ -20,6 +20,7 @@ const defaultBasePort = 7000
 type devCommand struct {
 	Topology          string        `placeholder:"world8|world40|FILE" help:"Sites and round-trip times (default: world8)."`
 	AsymmetrySeed     *int          `placeholder:"N" help:"Make a tenth of the site pairs, chosen by this seed, 10% slower in one direction and 10% faster in the other."`
+	VoterSites        []string      `name:"voters" placeholder:"SITE" help:"Voter sites (default: those of the topology)."`
 	LeaderSites       []string      `name:"leaders" placeholder:"SITE" help:"Voter sites that lead all ranges, as leasekv advise proposes (default: every voter site leads)."`
 	NodesPerSite      *int          `placeholder:"N" help:"Nodes at each site (default: 1)."`
 	RangeCount        *int          `name:"ranges" placeholder:"N" help:"Number of ranges, a power of two (default: 512)."`
@@ -42,6 +43,7 @@ func (c *devCommand) Run(ctx context.Context, output io.Writer) error {
 		Keyspaces:         keyspaces,
 		Directory:         c.DataDirectory,
 		Topology:          c.Topology,
+		VoterSites:        c.VoterSites,
 		Settings:          c.Settings,
 		UsesTLS:           c.UsesTLS,
 		NonVoterDirectory: c.NonVoterDirectory,

@@ -36,18 +36,22 @@ func TestInitWritesALoadableFileOnce(t *testing.T) {
 func TestInvalidArgumentsNameTheValue(t *testing.T) {
 	t.Chdir(t.TempDir())
 	for arguments, expected := range map[string]string{
-		"init --site a":                       `--site is "a"`,
-		"init --voters paris":                 `"paris"`,
-		"init --ranges 100":                   "range_count is 100",
-		"init --base-port 65000":              "127.0.0.1:66000",
-		"init --site a:b:c --topology world8": "--topology",
-		"dev --nodes-per-site 0":              "--nodes-per-site is 0",
-		"dev --nodes-per-site 200":            "nodes per site is 200",
-		"dev --topology absent":               `topology "absent"`,
-		"dev --base-port 0 --set color=1":     `unknown key "color"`,
-		"fault --data-dir absent heal":        "not the directory of a dev cluster",
-		"status --config absent.toml":         "absent.toml",
-		"bootstrap --config absent.toml":      "absent.toml",
+		"init --site a":        `--site is "a"`,
+		"init --voters paris":  `"paris"`,
+		"init --leaders tokyo": `"tokyo", which is not a voter site`,
+		"advise":               "pass --topology",
+		"advise --topology world8 --lease-period 1ms": "--lease-period is 1ms",
+		"dev --voters paris":                          `"paris"`,
+		"init --ranges 100":                           "range_count is 100",
+		"init --base-port 65000":                      "127.0.0.1:66000",
+		"init --site a:b:c --topology world8":         "--topology",
+		"dev --nodes-per-site 0":                      "--nodes-per-site is 0",
+		"dev --nodes-per-site 200":                    "nodes per site is 200",
+		"dev --topology absent":                       `topology "absent"`,
+		"dev --base-port 0 --set color=1":             `unknown key "color"`,
+		"fault --data-dir absent heal":                "not the directory of a dev cluster",
+		"status --config absent.toml":                 "absent.toml",
+		"bootstrap --config absent.toml":              "absent.toml",
 	} {
 		if err := runArguments(t, strings.Fields(arguments)...); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s returned %v, expected %q", arguments, err, expected)

@@ -128,7 +128,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		s.openCredentials, s.openDirectory, s.openReserve, s.loadSettings, s.watchCredentials, s.readLimits, s.openLog, func() (func() error, error) { return s.openStore(ctx) },
 		s.openChangeHistory, s.openClock, s.resolveAddresses, s.openTransport, s.openShards,
 		s.startChangeStream, s.startCapacityChecks,
-		s.startMembership, s.startRecoveryRoutes, s.startDashboard, s.createClientServer, s.startHealthChecks, s.serveAdmin, s.serveClients,
+		s.startMembership, s.startRecoveryRoutes, s.startDashboard, s.startRoundTripRoute, s.createClientServer, s.startHealthChecks, s.serveAdmin, s.serveClients,
 	} {
 		closer, err := open()
 		if errors.Is(err, storage.ErrForeign) || errors.Is(err, storage.ErrCorrupt) {

@@ -30,6 +30,8 @@ type Options struct {
 	Directory string
 	// Topology is "world8" (the default), "world40" or the path of a topology file.
 	Topology string
+	// VoterSites, unless it is empty, replaces the voter sites of Topology.
+	VoterSites []string
 	// AsymmetrySeed, if positive, replaces the asymmetries of Topology: see wan.Topology.DrawAsymmetries.
 	AsymmetrySeed int
 	NodesPerSite  int

@@ -46,12 +46,20 @@ func HasCluster(directory string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+func loadTopology(nameOrPath string, voterSites []string) (*wan.Topology, error) {
+	loaded, err := wan.LoadTopology(nameOrPath)
+	if err != nil || len(voterSites) == 0 {
+		return loaded, err
+	}
+	return loaded.WithVoters(voterSites)
+}
+
 // createLayout writes the topology of a new cluster and returns its configuration.
 func (m *Manifest) createLayout(options Options) (*config.File, error) {
 	if _, err := os.Stat(m.getPath("data")); err == nil {
 		return nil, fmt.Errorf("%s exists but %s does not; use another directory", m.getPath("data"), manifestFileName)
 	}
-	topology, err := wan.LoadTopology(cmp.Or(options.Topology, DefaultTopology))
+	topology, err := loadTopology(cmp.Or(options.Topology, DefaultTopology), options.VoterSites)
 	if err != nil {
 		return nil, err
 	}
@@ -134,15 +142,15 @@ func (m *Manifest) reuseLayout(options Options) (*config.File, error) {
 		isDifferent := !slices.Equal(existing.DrawAsymmetries(uint64(options.AsymmetrySeed)), existing.Asymmetries)
 		compare("asymmetry seed", isDifferent, strconv.Itoa(options.AsymmetrySeed), "another seed or none")
 	}
-	if options.Topology != "" {
-		given, err := wan.LoadTopology(options.Topology)
+	if options.Topology != "" || len(options.VoterSites) > 0 {
+		given, err := loadTopology(cmp.Or(options.Topology, m.GetTopologyPath()), options.VoterSites)
 		if err != nil {
 			return nil, err
 		}
 		if len(given.Asymmetries) == 0 || options.AsymmetrySeed > 0 {
 			given.Asymmetries = existing.Asymmetries
 		}
-		compare("topology", !reflect.DeepEqual(given, existing), options.Topology, "another topology")
+		compare("topology", !reflect.DeepEqual(given, existing), cmp.Or(options.Topology, "changed by the voter sites"), "another topology or other voter sites")
 	}
 	return file, errors.Join(errs...)
 }

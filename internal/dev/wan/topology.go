@@ -103,6 +103,18 @@ func (t *Topology) GetRoundTrip(siteA, siteB string) time.Duration {
 	return convertMilliseconds(t.RoundTripMilliseconds[row][column])
 }
 
+// WithVoters returns a copy of t in which exactly the sites names vote.
+func (t *Topology) WithVoters(names []string) (*Topology, error) {
+	changed := *t
+	changed.Sites = slices.Clone(t.Sites)
+	for index := range changed.Sites {
+		site := &changed.Sites[index]
+		site.IsVoter = slices.Contains(names, site.Name)
+		site.IsStandby = site.IsStandby && !site.IsVoter
+	}
+	return &changed, t.CheckSites(names...)
+}
+
 // CheckSites returns an error that names the first of sites that is not in the topology.
 func (t *Topology) CheckSites(sites ...string) error {
 	for _, site := range sites {

@@ -71,6 +71,7 @@ func listSamples() []sample {
 			Base: storage.LogBase{Voters: []topology.NodeID{13}}, Entries: []*rangelog.Entry{entry}, LongestCandidacy: time.Second,
 		}, lineage.Ancestry{1 << 50}}, func(d *Decoder) *RecoveryAnswer { return d.ReadRecoveryAnswer(2) }),
 		newSample(SettingsTimestamp(1<<50), (*Decoder).ReadSettingsTimestamp),
+		newSample(Probe{IsReply: true, ProcessID: 1 << 63, SentAt: 1 << 50}, (*Decoder).ReadProbe),
 		newSample(Settings(large), (*Decoder).ReadSettings),
 		newSample(FeedHeader{1, 2, 3 * millisecond}, (*Decoder).ReadFeedHeader),
 		newSample(FeedEntry{entry, 5}, (*Decoder).ReadFeedEntry),

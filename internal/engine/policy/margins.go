@@ -29,3 +29,8 @@ func GetMargins(isAtLeaderSite bool) Margins {
 	}
 	return Margins{AcknowledgementShare: 0.83, ReleaseShare: 1.3, minLeadThirds: 4}
 }
+
+// GetArrivalDeadline returns the time after a proposal with the given lead that a share of maxRoundTrip stands for.
+func GetArrivalDeadline(share float64, maxRoundTrip, lead time.Duration) time.Duration {
+	return time.Duration(share * float64(min(maxRoundTrip, lead*4/5)))
+}

@@ -36,6 +36,14 @@ type LeadInputs struct {
 	IsAtLeaderSite   bool
 }
 
+// MaxFlushInterval bounds the latency that batching adds to each hop of a write.
+const MaxFlushInterval = 10 * time.Millisecond
+
+// GetFlushInterval returns the least time between two flushes of a node that is not overloaded.
+func GetFlushInterval(maxRoundTrip time.Duration) time.Duration {
+	return min(max(maxRoundTrip/20, 250*time.Microsecond), MaxFlushInterval)
+}
+
 // GetBatchingDelay returns the time for which an intent, its acknowledgement and its release may wait for a flush.
 func GetBatchingDelay(flushInterval time.Duration) time.Duration { return 3 * flushInterval }
 

@@ -199,7 +199,7 @@ func (e *Engine) isOverloadRecent() bool {
 // updateFlushInterval keeps the delay of batching small against the round trips. A voter's cost is mostly per
 // message, so while it is short of CPU it batches for longer, and its holders follow.
 func (e *Engine) updateFlushInterval() {
-	interval := min(max(max(e.leases.maxRoundTrip, e.grants.maxHolderRoundTrip)/20, minFlushInterval), maxFlushInterval)
+	interval := policy.GetFlushInterval(max(e.leases.maxRoundTrip, e.grants.maxHolderRoundTrip))
 	e.congestionMonitor.saturatedShare += (float64(wire.EncodeBool(e.congestionMonitor.load.IsSaturated())) - e.congestionMonitor.saturatedShare) / 16
 	switch {
 	case e.clock.now.Sub(e.congestionMonitor.batchingChangedAt) < e.timing.Period:

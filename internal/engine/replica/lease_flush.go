@@ -5,6 +5,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/policy"
 )
 
 // Most of a node's CPU goes to messages, whatever their size. A scheduled write leaves most of its messages more time
@@ -19,7 +20,7 @@ func (e *Engine) getRequiredArrivalTime(s rangelog.Schedule, share float64, maxR
 		return e.clock.now
 	}
 	age := max(time.Duration(e.clock.wall.Latest-s.GetProposalTime()), 0)
-	return e.clock.now.Add(time.Duration(share*float64(min(maxRoundTrip, s.MaxWait*4/5))) - age)
+	return e.clock.now.Add(policy.GetArrivalDeadline(share, maxRoundTrip, s.MaxWait) - age)
 }
 
 // flushTime is when an outbox must be sent. It is zero if the contents can wait for the next renewal.

@@ -15,10 +15,8 @@ import (
 
 const (
 	// maxBatchBytes is the size at which an outbox is sent without waiting for the flush.
-	maxBatchBytes = 1 << 20
-	// maxFlushInterval bounds the latency that batching adds to each hop of a write.
-	maxFlushInterval = 10 * time.Millisecond
-	minFlushInterval = 250 * time.Microsecond
+	maxBatchBytes    = 1 << 20
+	maxFlushInterval = policy.MaxFlushInterval
 	// maxProposalInterval bounds the time between two batches of an origin's proposals.
 	maxProposalInterval = 4 * time.Millisecond
 )
@@ -76,6 +74,7 @@ type peer struct {
 
 	grantAgesBatch          uint64 // The log write whose silence report the Raft outbox has.
 	lastConfigurationSentAt clock.Instant
+	probe                   probeResult
 }
 
 func (e *Engine) getPeer(id topology.NodeID) *peer {

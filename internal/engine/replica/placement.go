@@ -16,6 +16,8 @@ func (e *Engine) receiveBulkRecords(from *peer, d *message.Decoder) {
 		switch d.Kind {
 		case message.SnapshotChunkKind:
 			e.receiveSnapshotChunk(from, d)
+		case message.ProbeKind:
+			e.receiveProbe(from, d)
 		case message.SettingsKind:
 			e.receiveSettings(from, d)
 		case message.ConfigurationKind:
