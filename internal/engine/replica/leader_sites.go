@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/field"
@@ -40,4 +41,13 @@ func (v *voter) getRank(id topology.NodeID) int {
 // getMargins returns those for the entries of the range's current leader.
 func (r *replica) getMargins() policy.Margins {
 	return policy.GetMargins(r.leaderHint != nil && r.leaderHint.isAtLeaderSite)
+}
+
+// getOrdinaryLead returns the lead that an entry would have with the ordinary margins. The lead of a leader site is too short
+// for the releases of the slowest voters, which would postpone every entry if they derived their timeout from it.
+func (r *replica) getOrdinaryLead(lead time.Duration) time.Duration {
+	if !r.leaderHint.isAtLeaderSite {
+		return lead
+	}
+	return max(lead, policy.GetMargins(false).GetMinLead(max(r.leaderHint.maxHolderRoundTrip, r.engine.grants.maxHolderRoundTrip)))
 }

@@ -139,7 +139,7 @@ func (r *replica) getPostponeTime() clock.Instant {
 	} else if r.leaderHint != nil && r.leaderHint.releaseDelay.GetEstimate() != 0 {
 		delay = min(max(delay, r.leaderHint.releaseDelay.GetEstimate()+overdueMargin), first.MaxWait)
 		if !isFailover { // The estimate may date from the leader's last failure.
-			delay = min(delay, first.MaxWait-e.grants.maxHolderRoundTrip/4)
+			delay = min(delay, r.getOrdinaryLead(first.MaxWait)-e.grants.maxHolderRoundTrip/4)
 		}
 	}
 	return max(proposedAt.Add(delay), repeatAt)
