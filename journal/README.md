@@ -80,6 +80,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [Storage engine](storage-engine.md)
 - [The store at the peak load](storage-at-peak.md)
 - [The store with 150 million keys](store-at-full-size.md)
+- [Compression with trained dictionaries](compression.md)
 - [Copying all ranges to an empty node](large-copies.md)
 - [The change stream](change-stream.md)
 - [Backup, restore and import](backup.md)

@@ -61,5 +61,6 @@
 // election_*.go chooses leaders, snapshot_*.go copies whole ranges, and recovery_*.go handles lost and restored
 // disks. expiry_*.go expires keys, clock_*.go checks the wall clock, and settings_*.go spreads the configuration and
 // the settings. health_*.go and congestion_*.go detect failed, slow and overloaded nodes. script.go paces Lua scripts.
+// compression_*.go compresses values at the leader, maintains the dictionaries, and decompresses for readers.
 // keyspace*.go keeps a regional keyspace at its sites.
 package replica

@@ -1,4 +1,4 @@
-// Package compression compresses values with zstd and trained dictionaries.
+// Package compression compresses values with zstd and trained dictionaries (journal/compression.md).
 //
 // A range stores its dictionaries as a Set in the record of keyvalue.DictionaryKey, so its log, snapshots, digests and repairs
 // carry them as they carry any key. A compressed value names its dictionary by a hash of the content.
