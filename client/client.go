@@ -58,6 +58,9 @@ type Options struct {
 	// IsHighPriority makes every write urgent: in an overload it is admitted first, up to about 500 small writes a second at
 	// each leader. Use it in a second Client, for the few writes that must not wait. The nodes must support CLIENT PRIORITY HIGH.
 	IsHighPriority bool
+	// IsLowPriority selects bulk mode: writes use only the capacity that others leave, and wait for it instead of being refused.
+	// Use it in a second Client, with RunPipeline, for loads and mass freezes. A write then has a minute by default.
+	IsLowPriority bool
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use.
@@ -80,6 +83,9 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	if (options.ConfigPath == "") == (len(options.Addresses) == 0) {
 		return nil, errors.New("expected exactly one of Options.ConfigPath and Options.Addresses")
 	}
+	if options.IsHighPriority && options.IsLowPriority {
+		return nil, errors.New("expected at most one of Options.IsHighPriority and Options.IsLowPriority")
+	}
 	c := &Client{site: options.Site}
 	c.wrapsAllWrites.Store(options.ResendsAllWrites)
 	c.readCalls.New = func() any { return newReadCall() }
@@ -95,7 +101,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	if err := c.loadCredentials(options, credentialsDirectory); err != nil {
 		return nil, err
 	}
-	c.identity.IsHighPriority = options.IsHighPriority
+	c.identity.IsHighPriority, c.identity.IsLowPriority = options.IsHighPriority, options.IsLowPriority
 	routerOptions.GetTLSConfig, routerOptions.GetProbeIdentity = c.getTLSConfig, func() routing.Identity { return c.identity }
 	if c.router, err = routing.Connect(ctx, routerOptions); err != nil {
 		return nil, err
@@ -107,7 +113,11 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxWarmUpDuration)
 	defer cancel()
 	c.reader.OpenConnections(ctx, c.identity)
-	c.writer = routing.NewWriter(c.router, routing.WriterOptions{})
+	var writerOptions routing.WriterOptions
+	if options.IsLowPriority {
+		writerOptions.AttemptLifetime = routing.BulkAttemptLifetime
+	}
+	c.writer = routing.NewWriter(c.router, writerOptions)
 	return c, nil
 }
 

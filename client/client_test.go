@@ -176,6 +176,7 @@ func TestConnectNamesCause(t *testing.T) {
 	addresses := []string{sharedCluster.Nodes[0].ClientAddress}
 	for expected, options := range map[string]client.Options{
 		"exactly one":       {},
+		"at most one":       {ConfigPath: configPath, IsHighPriority: true, IsLowPriority: true},
 		"no such file":      {ConfigPath: configPath + ".absent"},
 		`site "z"`:          {ConfigPath: configPath, Site: "z"},
 		"WRONGPASS":         {ConfigPath: configPath, Password: "wrong"},

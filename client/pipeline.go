@@ -15,7 +15,7 @@ const (
 	maxBatchSize     = 512 << 10
 	// maxBatchScriptCount scripts share the step limit of a transaction.
 	maxBatchScriptCount = 32
-	// maxConcurrentGroupCount carries 16,000 writes a second at a latency of 500 ms.
+	// maxConcurrentGroupCount carries 16,000 writes a second at a latency of 500 ms. In bulk mode, the nodes set the rate.
 	maxConcurrentGroupCount = 8192
 )
 
@@ -50,7 +50,9 @@ type pipeline struct {
 // runQueuedSlots combines the slots without a write that have the same holders.
 func (p *pipeline) runQueuedSlots(ctx context.Context) {
 	var groups errgroup.Group
-	groups.SetLimit(maxConcurrentGroupCount)
+	if !p.client.identity.IsLowPriority {
+		groups.SetLimit(maxConcurrentGroupCount)
+	}
 	readIndexesByInterval := make(map[routing.Slot][]int)
 	for slot, indexes := range p.indexesBySlot {
 		if slices.ContainsFunc(indexes, func(index int) bool { return p.commands[index].isWrite() }) {

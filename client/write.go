@@ -47,6 +47,8 @@ func (c *Client) runWrite(ctx context.Context, commands []Command, isTransaction
 	now, timeout := time.Now(), defaultWriteTimeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(deadline.Sub(now), maxWriteTimeout)
+	} else if c.identity.IsLowPriority {
+		timeout = maxWriteTimeout
 	}
 	call := &writeCall{
 		client: c, commands: commands, isTransaction: isTransaction, idKeys: make([]string, len(commands)),

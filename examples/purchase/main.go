@@ -1,6 +1,7 @@
 // Command purchase authorizes purchases at one site while another site freezes the card.
 //
-// Start a cluster with "leasekv dev", and then run "go run ./examples/purchase".
+// Start a cluster with "leasekv dev", and then run "go run ./examples/purchase". With -freeze-file, it freezes the
+// cards whose IDs that file lists instead.
 package main
 
 import (
@@ -10,6 +11,8 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/leasekv/leasekv/client"
@@ -43,9 +46,26 @@ func runExample(ctx context.Context, shop, issuer site) (err error) {
 	return err
 }
 
+func runMassFreeze(address, cardsPath string) error {
+	content, err := os.ReadFile(cardsPath)
+	if err != nil {
+		return err
+	}
+	issuer := connectToSite(address, true)
+	defer issuer.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Minute)
+	defer cancel()
+	cards, startTime := strings.Fields(string(content)), time.Now()
+	if err := issuer.freezeCards(ctx, cards, "breach"); err != nil {
+		return err
+	}
+	fmt.Printf("%d cards are frozen after %.1f s\n", len(cards), time.Since(startTime).Seconds())
+	return nil
+}
+
 // connectToSite needs one address, from which the client learns the others. A real application sets Options.ConfigPath.
-func connectToSite(address string) site {
-	connected, err := client.Connect(context.Background(), client.Options{Addresses: []string{address}})
+func connectToSite(address string, isLowPriority bool) site {
+	connected, err := client.Connect(context.Background(), client.Options{Addresses: []string{address}, IsLowPriority: isLowPriority})
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -55,8 +75,15 @@ func connectToSite(address string) site {
 func main() {
 	shopAddress := flag.String("shop", "127.0.0.1:7003", "client address of a node at the site that authorizes purchases")
 	issuerAddress := flag.String("issuer", "127.0.0.1:7007", "client address of a node at the site that freezes the card")
+	cardsPath := flag.String("freeze-file", "", "freeze the cards whose IDs this file lists, one on each line")
 	flag.Parse()
-	shop, issuer := connectToSite(*shopAddress), connectToSite(*issuerAddress)
+	if *cardsPath != "" {
+		if err := runMassFreeze(*issuerAddress, *cardsPath); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
+	shop, issuer := connectToSite(*shopAddress, false), connectToSite(*issuerAddress, false)
 	defer shop.Close()
 	defer issuer.Close()
 	if err := runExample(context.Background(), shop, issuer); err != nil {

@@ -17,8 +17,7 @@ import (
 )
 
 const (
-	typicalWriteLatency = 450 * time.Millisecond
-	// minWriteWindow is the first number of writes in flight in a preload, and the least in a mass freeze.
+	// minWriteWindow is the first number of writes in flight in a preload.
 	minWriteWindow = 4096
 	readBackWindow = 64
 	wideReadWindow = 1024 // For millions of keys.
@@ -92,12 +91,6 @@ func (g *generator) describeFirstViolation() string {
 		return ""
 	}
 	return " (first wrong reply: " + g.violations[0] + ")"
-}
-
-// getWriteWindow returns this process's part of minWriteWindow, or of what the measurement has in flight, if that is more.
-func (g *generator) getWriteWindow() int {
-	window := max(minWriteWindow, g.options.WriteRate*typicalWriteLatency.Seconds()*g.getOwnedSlotShare())
-	return max(int(window*g.getSiteShare()), 1)
 }
 
 // getHomeSite returns the site that loads card, and whether this process does.

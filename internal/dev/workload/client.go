@@ -34,9 +34,9 @@ type requestClass uint8
 const (
 	readClass requestClass = iota
 	writeClass
-	bulkClass    // The overload and the read-back, which are pipelined.
-	preloadClass // Its connections are in the server's bulk mode.
-	pollClass    // The polls of timed freezes, which wait for them.
+	bulkClass     // The overload and the read-back, which are pipelined.
+	bulkModeClass // The preload and the mass freeze. Its connections are in the server's bulk mode.
+	pollClass     // The polls of timed freezes, which wait for them.
 	classCount
 )
 
@@ -100,7 +100,7 @@ type nodeClient struct {
 func (c *client) newNode(address string) *nodeClient {
 	node := &nodeClient{client: c, address: address}
 	for class := range classCount {
-		node.pools[class] = pool{node: node, isBulkMode: class == preloadClass, maxConnectionCount: defaultPoolSize}
+		node.pools[class] = pool{node: node, isBulkMode: class == bulkModeClass, maxConnectionCount: defaultPoolSize}
 	}
 	return node
 }

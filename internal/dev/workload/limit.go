@@ -44,7 +44,11 @@ func (r *Report) formatLimitTable() string {
 	return "\n" + formatTable(rows)
 }
 
+// formatLimitSummary returns the empty string for a run without a control.
 func (r *Report) formatLimitSummary() string {
+	if r.Total.Control.Count == 0 {
+		return ""
+	}
 	text := fmt.Sprintf("Check limit: met at %d of %d sites; control p99 %v ms; highest steal %s at generators, %s at nodes",
 		len(r.Sites)-len(r.SitesOverLimit), len(r.Sites), r.Total.Control.P99, formatShare(r.Total.GeneratorSteal), formatShare(r.Total.NodeSteal))
 	if len(r.SitesOverLimit) > 0 {

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/dev/history"
 )
 
@@ -19,7 +21,7 @@ type Overload struct {
 	// WriteFactor multiplies the write rate for Duration. The excess sets uniformly chosen cards, and is not retried.
 	WriteFactor float64       `json:"write_factor"`
 	Duration    time.Duration `json:"duration_ns"`
-	// FreezeCount is the number of cards that are frozen as fast as the cluster accepts it, with retries.
+	// FreezeCount is the number of cards that are frozen in bulk mode, as fast as the cluster accepts it, with retries.
 	FreezeCount int `json:"freeze_count"`
 }
 
@@ -43,29 +45,46 @@ func (o Overload) validate(profile *Profile) error {
 func (g *generator) startOverload(ctx context.Context, group *errgroup.Group) {
 	overload := g.options.Overload
 	start := g.startTime + overload.Start
-	newFreeze := func(card cardID, siteIndex int) request {
-		return request{command: setCommand, isBulk: true, isOverload: true, siteIndex: siteIndex, key: card.getKey(freezeField)}
-	}
 	if overload.WriteFactor > 0 {
 		g.startArrivals(ctx, group, arrivals{
 			rate: (overload.WriteFactor - 1) * g.options.WriteRate, start: start, end: start + overload.Duration,
 			draw: func(random *rand.Rand, siteIndex int) request {
-				return newFreeze(g.traffic.drawUniformCard(random), siteIndex)
+				return request{command: setCommand, isBulk: true, isOverload: true, siteIndex: siteIndex, key: g.traffic.drawUniformCard(random).getKey(freezeField)}
 			},
 		})
 	}
 	if overload.FreezeCount > 0 {
-		group.Go(func() error {
-			g.sleepUntil(ctx, start)
-			return g.executeAll(ctx, g.getWriteWindow(), func(yield func(request) bool) {
-				for card := range cardID(overload.FreezeCount) {
-					if siteIndex, isLocal := g.getHomeSite(card); isLocal && !yield(newFreeze(card, siteIndex)) {
-						return
-					}
-				}
-			})
-		})
+		group.Go(func() error { return g.runMassFreeze(ctx, start) })
 	}
+}
+
+// runMassFreeze does what docs/freezes.md recommends: one site sends the cards of each slot together, in bulk mode.
+func (g *generator) runMassFreeze(ctx context.Context, start time.Duration) error {
+	const maxBatchLength, maxCardsInFlight = 256, 1 << 17
+	siteIndex, cardCount := len(g.sites)-1, g.options.Overload.FreezeCount
+	if g.sites[siteIndex] == nil {
+		return nil
+	}
+	var keysBySlot [topology.SlotCount][]keyID
+	for card := range cardID(cardCount) {
+		if slot := card.getSlot(); g.isOwned(card) {
+			keysBySlot[slot] = append(keysBySlot[slot], card.getKey(freezeField))
+		}
+	}
+	for _, node := range g.sites[siteIndex].table.Load().nodes {
+		node.pools[bulkModeClass].openConnections(defaultPoolSize, 1)
+	}
+	g.sleepUntil(ctx, start)
+	batchLength := min(max(cardCount/topology.SlotCount, 1), maxBatchLength)
+	return g.executeAll(ctx, min(maxCardsInFlight/batchLength, topology.SlotCount), func(yield func(request) bool) {
+		for _, keys := range &keysBySlot {
+			for batch := range slices.Chunk(keys, maxBatchLength) {
+				if !yield(request{command: massFreezeCommand, isOverload: true, siteIndex: siteIndex, key: batch[0], batch: &batch}) {
+					return
+				}
+			}
+		}
+	})
 }
 
 // getPeakResidentBytes polls node from the start of the overload to the end of the measurement.
@@ -95,15 +114,18 @@ func (g *generator) measureOverload(r request, outcome history.Outcome, err erro
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.Overload.End = max(s.Overload.End, now-g.startTime)
+	keyCount := uint64(g.getKeyCount(r))
 	switch {
 	case outcome == history.Succeeded:
-		s.Latencies[overloadWriteLatency].addLatency(now-r.scheduledTime, true, finePrecision)
+		for range keyCount {
+			s.Latencies[overloadWriteLatency].addLatency(now-r.scheduledTime, true, finePrecision)
+		}
 	case errors.Is(err, errNotSent):
-		s.Overload.NotSentCount++
+		s.Overload.NotSentCount += keyCount
 	case outcome == history.Refused:
-		s.Overload.RefusedCount++
+		s.Overload.RefusedCount += keyCount
 	default:
-		s.Overload.UnknownCount++
+		s.Overload.UnknownCount += keyCount
 	}
 }
 

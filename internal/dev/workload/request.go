@@ -24,7 +24,8 @@ const (
 	setCommand
 	compareAndSetCommand
 	incrementCommand
-	loadCommand // MSET of a card's keys.
+	loadCommand       // MSET of a card's keys.
+	massFreezeCommand // MSET of the freeze flags in batch.
 )
 
 func (k commandKind) isRead() bool { return k <= getThenSetCommand }
@@ -42,6 +43,7 @@ type request struct {
 	fixedNode     *nodeClient // If not nil, no other node gets the request.
 	remoteSite    *siteClient // For a site whose load another process generates.
 	key           keyID       // For a check, the first key of the card.
+	batch         *[]keyID    // The keys of a massFreezeCommand, which share the slot of key.
 	value         uint64
 	expected      uint64
 	scheduledTime time.Duration
@@ -57,9 +59,20 @@ type completion struct {
 
 var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// getKeyCount returns the number of keys of a request. Their IDs are consecutive.
+// getKey returns the key at index of a request.
+func (r *request) getKey(index int) keyID {
+	if r.batch != nil {
+		return (*r.batch)[index]
+	}
+	return r.key + keyID(index)
+}
+
+func (k commandKind) isMultiSet() bool { return k >= loadCommand }
+
 func (g *generator) getKeyCount(r request) int {
 	switch {
+	case r.batch != nil:
+		return len(*r.batch)
 	case r.command == loadCommand && r.key.getCard().getKey(tokenField).isAbsent():
 		return keysPerCard - 1
 	case r.command == loadCommand:
@@ -84,15 +97,17 @@ func (g *generator) sendRequest(r request, expectedValue []byte) {
 	}
 	if class == writeClass && r.command != loadCommand {
 		r.value = g.createWriteID(r.sentTime, isRouted)
-		g.writtenKeys.addKey(r.key)
+		for index := range g.getKeyCount(r) {
+			g.writtenKeys.addKey(r.getKey(index))
+		}
 	}
 	g.inFlight.Add(1)
 	if isRouted {
 		routed.sendRequest(r, expectedValue)
 		return
 	}
-	if r.command == loadCommand {
-		class = preloadClass
+	if r.command.isMultiSet() {
+		class = bulkModeClass
 	} else if r.isBulk {
 		class = bulkClass
 	} else if r.isPoll {
@@ -125,7 +140,7 @@ var commandFormats = [...]struct {
 }{
 	purchaseReadCommand: {"MGET", 0}, getCommand: {"GET", 0}, getThenSetCommand: {"GET", 0},
 	setCommand: {"SET", 1}, compareAndSetCommand: {"SET", 3}, incrementCommand: {"INCRBY", 1},
-	controlCommand: {"ECHO", 0}, loadCommand: {"MSET", 1},
+	controlCommand: {"ECHO", 0}, loadCommand: {"MSET", 1}, massFreezeCommand: {"MSET", 1},
 }
 
 func (g *generator) appendCommand(buffer []byte, r request, expectedValue []byte, isOnce bool) []byte {
@@ -137,14 +152,19 @@ func (g *generator) appendCommand(buffer []byte, r request, expectedValue []byte
 	}
 	buffer = protocol.AppendBulk(buffer, format.name)
 	var name [64]byte
-	for key := r.key; key < r.key+keyID(keyCount); key++ {
+	for index := range keyCount {
+		key := r.getKey(index)
 		buffer = protocol.AppendBulk(buffer, key.appendName(name[:0], g.runID))
-		if r.command == loadCommand {
+		switch r.command {
+		case loadCommand:
 			buffer = g.options.ValueSizes.appendArgument(buffer, g.getLoadVersion(), key)
+		case massFreezeCommand:
+			buffer = g.options.ValueSizes.appendArgument(buffer, valueVersion{g.runID, r.value}, key)
+		default:
 		}
 	}
 	switch {
-	case r.command.isRead(), r.command == loadCommand:
+	case r.command.isRead(), r.command.isMultiSet():
 		return buffer
 	case r.command == incrementCommand:
 		return protocol.AppendBulk(buffer, "1")
@@ -219,7 +239,7 @@ func (g *generator) classifyReply(r request, response *protocol.Reply, err error
 		isValid = response.Kind == protocol.KindBulk || response.Kind == protocol.KindNull
 	case incrementCommand:
 		isValid = response.Kind == protocol.KindInteger
-	case setCommand, compareAndSetCommand, loadCommand:
+	case setCommand, compareAndSetCommand, loadCommand, massFreezeCommand:
 		if r.command == compareAndSetCommand && response.Kind == protocol.KindNull {
 			return history.Mismatched
 		}
@@ -288,7 +308,7 @@ func (g *generator) addReadToHistory(key keyID, version valueVersion, start, end
 
 func (g *generator) recordWrite(r request, response *protocol.Reply, outcome history.Outcome, now time.Duration) {
 	operation := history.Operation{
-		Key: uint64(r.key), Kind: history.Write, Outcome: outcome,
+		Kind: history.Write, Outcome: outcome,
 		Value: r.value, Expected: r.expected, Start: r.sentTime, End: now,
 	}
 	if r.command == compareAndSetCommand {
@@ -300,5 +320,8 @@ func (g *generator) recordWrite(r request, response *protocol.Reply, outcome his
 			operation.Value = uint64(response.Integer)
 		}
 	}
-	g.recorder.Record(operation)
+	for index := range g.getKeyCount(r) {
+		operation.Key = uint64(r.getKey(index))
+		g.recorder.Record(operation)
+	}
 }

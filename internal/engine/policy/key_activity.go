@@ -19,6 +19,11 @@ const (
 	// maxSampleWeight keeps one or two samples of a busy node from making a key hot.
 	maxSampleWeight = hotReadCount * 0.4
 
+	// A rise of the read traffic is measured over riseDecayTime, in samples of cold keys. One below minRiseRate, in samples
+	// per second, is that of a few clients, whose reads count as they are.
+	riseDecayTime = 500 * time.Millisecond
+	minRiseRate   = 50
+
 	// KeyLearningTime is how long a new leader collects samples before it takes any key of the range as cold.
 	KeyLearningTime = 5 * time.Second
 )
@@ -28,23 +33,35 @@ const (
 type KeyActivity struct {
 	writes recentMap[clock.Instant]
 	reads  recentMap[readHistory]
+	// These count the samples of cold keys, and decay with riseDecayTime and readDecayTime.
+	recentSamples, usualSamples decayingCount
 }
 
 type readHistory struct {
-	count     float64 // As of updatedAt.
-	updatedAt clock.Instant
-	hotSince  clock.Instant // When count last reached hotReadCount.
+	decayingCount
+	hotSince clock.Instant // When the count last reached hotReadCount.
 }
 
-func (h readHistory) getCount(now clock.Instant) float64 {
-	return h.count * math.Exp(-float64(now.Sub(h.updatedAt))/float64(readDecayTime))
+type decayingCount struct {
+	count     float64 // As of updatedAt.
+	updatedAt clock.Instant
+}
+
+func (c decayingCount) getCount(now clock.Instant, decayTime time.Duration) float64 {
+	return c.count * math.Exp(-float64(now.Sub(c.updatedAt))/float64(decayTime))
+}
+
+// addEvent returns the events per second.
+func (c *decayingCount) addEvent(now clock.Instant, decayTime time.Duration) float64 {
+	*c = decayingCount{c.getCount(now, decayTime) + 1, now}
+	return c.count / decayTime.Seconds()
 }
 
 // NewKeyActivity returns a KeyActivity that uses at most about memoryBytes. With more keys, it forgets the oldest early.
 func NewKeyActivity(memoryBytes int64) KeyActivity {
 	const bytesPerKey = 160 // For both generations of both maps.
 	maxKeyCount := int(memoryBytes / bytesPerKey)
-	return KeyActivity{recentMap[clock.Instant]{maxKeyCount: maxKeyCount}, recentMap[readHistory]{maxKeyCount: maxKeyCount}}
+	return KeyActivity{writes: recentMap[clock.Instant]{maxKeyCount: maxKeyCount}, reads: recentMap[readHistory]{maxKeyCount: maxKeyCount}}
 }
 
 // RecordWrite notes a write of a key.
@@ -55,11 +72,16 @@ func (a *KeyActivity) RecordWrite(now clock.Instant, keyHash uint32) {
 // RecordReads notes a sample that stands for weight reads of a key.
 func (a *KeyActivity) RecordReads(now clock.Instant, keyHash uint32, weight uint64) {
 	history, _ := a.reads.findValue(keyHash)
-	count := history.getCount(now)
+	count, increment := history.getCount(now, readDecayTime), min(float64(weight), maxSampleWeight)
 	if count < hotReadCount {
 		history.hotSince = now
+		// Traffic that has just begun has had less time to raise the counts, so its samples weigh more.
+		recentRate, usualRate := a.recentSamples.addEvent(now, riseDecayTime), a.usualSamples.addEvent(now, readDecayTime)
+		if recentRate >= minRiseRate {
+			increment *= max(recentRate/usualRate, 1)
+		}
 	}
-	history.count, history.updatedAt = min(count+min(float64(weight), maxSampleWeight), maxReadCount), now
+	history.decayingCount = decayingCount{min(count+increment, maxReadCount), now}
 	a.reads.setValue(now, keyHash, history)
 }
 
@@ -73,7 +95,7 @@ func (a *KeyActivity) IsWrittenRecently(now clock.Instant, keyHash uint32) bool 
 // client sent the write, at sentAt, do not count: they may be polls for that write.
 func (a *KeyActivity) IsCold(now, sentAt clock.Instant, keyHash uint32) bool {
 	history, _ := a.reads.findValue(keyHash)
-	return !a.IsWrittenRecently(now, keyHash) && (history.getCount(now) < hotReadCount || history.hotSince > sentAt)
+	return !a.IsWrittenRecently(now, keyHash) && (history.getCount(now, readDecayTime) < hotReadCount || history.hotSince > sentAt)
 }
 
 // recentMap keeps each value for recentWriteWindow, or until maxKeyCount other keys have been set.

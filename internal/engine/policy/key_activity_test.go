@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -54,29 +53,13 @@ func TestKeyActivityKeepsHotKeysWithinItsMemory(t *testing.T) {
 	require.False(t, activity.IsCold(0, 0, 0))
 }
 
-func TestSamplesAreBoundedAndEstimateReadCount(t *testing.T) {
-	const intervalCount, keyCount = 200, 3
-	random := rand.New(rand.NewPCG(1, 1))
-	var sampler ReadSampler[uint64]
-	var now clock.Instant
-	for _, readCount := range []int{5, 5000, 100} {
-		var weights []uint64
-		for range intervalCount {
-			for range readCount {
-				now += clock.Instant(1 + random.IntN(10_000))
-				for keyIndex := range keyCount {
-					if weight := sampler.GetWeight(now, keyIndex); weight != 0 {
-						sampler.AddSample(weight)
-					}
-				}
-			}
-			weights = sampler.TakeSamples(weights)
+func TestOneReadMakesKeyHotOnlyWhileTrafficRises(t *testing.T) {
+	activity, now := NewKeyActivity(1<<30), clock.Instant(0)
+	for keyHash := range uint32(120_000) {
+		now = now.Add(time.Millisecond)
+		activity.RecordReads(now, keyHash, 1)
+		if keyHash == 500 || keyHash == 100_000 {
+			require.Equal(t, keyHash > 500, activity.IsCold(now, now, keyHash), "after %v of traffic", time.Duration(now))
 		}
-		var totalWeight uint64
-		for _, weight := range weights {
-			totalWeight += weight
-		}
-		require.Less(t, len(weights), intervalCount*maxSampleCount)
-		require.InEpsilon(t, intervalCount*readCount*keyCount, totalWeight, 0.1, "%d reads in each interval", readCount)
 	}
 }

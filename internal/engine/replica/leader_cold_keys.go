@@ -7,6 +7,7 @@ import (
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/engine/policy"
+	"github.com/leasekv/leasekv/internal/engine/readsample"
 )
 
 // An unscheduled write stops the reads of the old value as soon as its intent arrives, about twice as early as a scheduled
@@ -16,7 +17,7 @@ import (
 // keyTracker is the node-level state of that decision.
 type keyTracker struct {
 	// The holder role.
-	sampler policy.ReadSampler[keySample]
+	sampler readsample.Sampler[keySample]
 	scratch []keySample
 
 	// The leader role.
