@@ -60,6 +60,7 @@ An unused dictionary is first marked, and deleted 24 hours later, because the ch
 At the leader. Compression at the origin would also shrink one of the 40 WAN copies, but the leader would have to verify the dictionary against its log, and decompress for `ONCE` and each comparison.
 Arguments are compressed outside the engine while the proposal waits. The engine itself compresses computed values and urgent writes, up to 128 KiB for an entry.
 The workers first waited for their completion at the clients' priority, as reads do. A busy engine would have limited each to one batch a turn, so they no longer wait.
+A range's trial of a dictionary also runs in the engine. With 1,024 ranges at one leader it took 30% of the node's CPU in the first ten seconds of an import, so it now compresses every fourth value.
 
 ## Results
 

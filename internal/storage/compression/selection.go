@@ -16,6 +16,8 @@ const (
 	skipFactor = 64
 	// trialSizeFactor is the size of a trial's values, in multiples of the candidate's size.
 	trialSizeFactor = 2
+	// trialStride is the number of a trial's values for each that it compresses. That runs in the engine, at first for all ranges at once.
+	trialStride = 4
 )
 
 // Sampler collects the values on which the next dictionary is trained.
@@ -91,6 +93,7 @@ type Trial struct {
 
 	candidate                                *Dictionary
 	plainBytes, currentBytes, candidateBytes int
+	valueCount                               int
 	skippedBytes                             int // Still to be skipped.
 }
 
@@ -103,13 +106,15 @@ func (t *Trial) AddValue(candidate *Dictionary, value []byte, storedSize int) (i
 		t.skippedBytes -= len(value)
 		return false
 	}
-	t.plainBytes, t.currentBytes, t.candidateBytes = t.plainBytes+len(value), t.currentBytes+storedSize, t.candidateBytes+candidate.getStoredSize(value)
-	if t.plainBytes >= trialSizeFactor*candidate.GetSize() {
+	if isCompressed = t.valueCount%trialStride == 0; isCompressed {
+		t.currentBytes, t.candidateBytes = t.currentBytes+storedSize, t.candidateBytes+candidate.getStoredSize(value)
+	}
+	if t.valueCount, t.plainBytes = t.valueCount+1, t.plainBytes+len(value); t.plainBytes >= trialSizeFactor*candidate.GetSize() {
 		next := Trial{candidate: candidate, skippedBytes: skipFactor * t.plainBytes}
 		if isImprovement(t.candidateBytes, t.currentBytes) {
 			next.Winner = candidate
 		}
 		*t = next
 	}
-	return true
+	return isCompressed
 }

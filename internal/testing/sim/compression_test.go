@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"sync"
@@ -182,11 +183,15 @@ func TestDictionarySurvivesLossOfAnyMinority(t *testing.T) {
 	}
 }
 
+const defaultDocumentRunCount = 5
+
+var documentRunCount = flag.Uint64("document-run-count", defaultDocumentRunCount, "number of seeds of TestSeedsWithDocuments")
+
 // TestSeedsWithDocuments repeats random runs, also those of forced recovery, with compressed values of changing schemas.
 func TestSeedsWithDocuments(t *testing.T) {
 	var mutex sync.Mutex
 	counts := map[string]int{}
-	runSeeds(t, max(*seedCount/8, 1), func(seed uint64) {
+	runSeeds(t, *documentRunCount, func(seed uint64) {
 		chosen, script := drawSettings(seed), (*simulation).runRandomFaults
 		if isDisasterSeed(seed) {
 			chosen, script = drawDisasterSettings(seed), (*simulation).runRandomDisasters
@@ -209,7 +214,7 @@ func TestSeedsWithDocuments(t *testing.T) {
 		}
 	})
 	for _, name := range []string{"document read", "streamed document", "checked compressed record"} {
-		if t.Logf("%s: %d", name, counts[name]); *seedCount >= defaultSeedCount {
+		if t.Logf("%s: %d", name, counts[name]); *documentRunCount >= defaultDocumentRunCount {
 			require.Positive(t, counts[name], name)
 		}
 	}
