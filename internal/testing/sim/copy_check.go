@@ -80,7 +80,7 @@ func (s *simulation) checkUsableCopies(rangeID topology.RangeID) {
 		requiredCount = (len(applied.voters) + 1) / 2
 	}
 	// A sole voter clears its log once its removal is visible, which no store may show yet. Its successor must then have the entry.
-	if successors := s.cluster.GetVoters(rangeID); int(rangeID) >= s.rangeCount && len(applied.voters) == 1 && len(successors) == 1 && len(usable) == 0 &&
+	if successors := s.cluster.GetVoters(rangeID); len(applied.voters) == 1 && len(successors) == 1 && len(usable) == 0 &&
 		s.canRebuildPosition(s.getNode(successors[0]), rangeID, applied.position) {
 		return
 	}
