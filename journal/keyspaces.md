@@ -15,8 +15,8 @@ The lead, the visibility grid, admission and health belong to an engine, not to 
 | A separate cluster | 44 to 54 ms | Two of everything |
 | **A prefix, with its own ranges and engine** | 53 to 56 ms | |
 
-`TestRegionalWriteTakesOnlyRegionalRoundTrips` measures the product in that layout, with a clock bound of 1 ms: 59 ms, and 602 ms for a global key against 599 ms without
-the keyspace. By origin, the medians were about 54, 54 and 66 ms, and a separate cluster of three voters had the same.
+`TestRegionalWriteTakesOnlyRegionalRoundTrips` measures the product in that layout, with a clock bound of 1 ms: 58 ms against 57 ms in a separate cluster, and 600 ms for a global key
+against 612 ms without the keyspace. One of the three origins is about 12 ms slower than the others, also in the separate cluster.
 
 ## Placement
 
@@ -63,7 +63,7 @@ A prefix that moves to a new keyspace hides the global keys that have it, and a 
 
 `TestKeyspaceSeeds` adds a keyspace to the random runs, creates it later in a third of them, and moves it between sites in half. It searches each message for the prefix, and checks each disk write.
 The first 1,000 seeds with keyspace-aware recovery had two failures, both of the test. One halved a memory budget of 32 KiB again. In the other, the check of usable copies still counted
-a sole voter whose removal was committed but in no store; its successor had the entry.
+a sole voter whose removal was committed but in no store; its successor had the entry. With later creation added, 1,500 seeds passed.
 
 ## What remains
 

@@ -167,8 +167,8 @@ func (s *server) SaveCluster(cluster *topology.Cluster) {
 		return // It can start no engine. The peers report its removal.
 	}
 	s.logger.Info("adopted a configuration", "version", cluster.Version)
-	s.notifyShards(func(engine *replica.Engine) { engine.SetCluster(cluster) })
 	cluster = cluster.RaiseClusterVersion(s.GetCluster().ClusterVersion)
+	s.notifyShards(func(engine *replica.Engine) { engine.SetCluster(cluster) })
 	if !hasNewKeyspace {
 		s.cluster.Store(cluster)
 	} else if err := s.addKeyspaceEngines(cluster); err != nil {

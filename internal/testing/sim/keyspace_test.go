@@ -26,8 +26,8 @@ func TestKeyspaceSeeds(t *testing.T) {
 }
 
 // measureWriteTime returns the median latency of writes to the slot through nodes in turn.
-func (s *simulation) measureWriteTime(nodes []*node, target *slot) time.Duration {
-	latencies := make([]time.Duration, 21)
+func (s *simulation) measureWriteTime(nodes []*node, target *slot, writeCount int) time.Duration {
+	latencies := make([]time.Duration, writeCount)
 	for index := range latencies {
 		s.runFor(s.drawDuration(0, 50*time.Millisecond))
 		op := s.startCommand(nodes[index%len(nodes)].process, target, step{kind: setStep})
@@ -40,31 +40,32 @@ func (s *simulation) measureWriteTime(nodes []*node, target *slot) time.Duration
 	return latencies[len(latencies)/2]
 }
 
-// Nodes 3 to 5 are 20 ms apart, and all other round trips take 280 ms. Node 3 votes in both keyspaces.
+// The region's round trips take 20 ms, and all others 280 ms. Its first site also votes in the global keyspace.
 func TestRegionalWriteTakesOnlyRegionalRoundTrips(t *testing.T) {
 	t.Parallel()
-	measure := func(keyspace keyspaceSettings) (regional, global time.Duration) {
-		chosen := getScenarioSettings(3, 3)
+	measure := func(siteCount, firstIndex int, keyspace keyspaceSettings) (firstSlotTime, secondSlotTime time.Duration) {
+		chosen := getScenarioSettings(3, siteCount-3)
 		chosen.keyspaceSettings, chosen.slotCount, chosen.clockBound, chosen.visibility.Mode = keyspace, 2, time.Millisecond, replica.ScheduleAll
 		chosen.getLatency = func(from, to int) time.Duration {
-			return chooseValue(min(from, to) >= 2 && max(from, to) <= 4, 10*time.Millisecond, 140*time.Millisecond)
+			return chooseValue(min(from, to) >= firstIndex && max(from, to) < firstIndex+3, 10*time.Millisecond, 140*time.Millisecond)
 		}
 		result := runScript(1, getTraceOutput(), chosen, func(s *simulation) {
+			region := s.nodes[firstIndex:][:3]
 			s.waitUntilServing()
-			s.checkWrites() // With forwarding, that opens streams from the other sites.
-			for range 2 {   // The first writes measure the lead.
-				regional, global = s.measureWriteTime(s.nodes[2:5], s.slots[0]), s.measureWriteTime(s.nodes[2:5], s.slots[1])
-				s.waitForCommands()
-			}
+			s.measureWriteTime(region, s.slots[0], 9) // The first writes measure the lead.
+			s.measureWriteTime(region, s.slots[1], 9)
+			s.waitForCommands() // With forwarding, that opens streams from the other sites.
+			firstSlotTime, secondSlotTime = s.measureWriteTime(region, s.slots[0], 63), s.measureWriteTime(region, s.slots[1], 21)
 		})
 		require.Nil(t, result.Violation)
-		return regional, global
+		return firstSlotTime, secondSlotTime
 	}
-	_, baseline := measure(keyspaceSettings{})
+	separate, _ := measure(3, 0, keyspaceSettings{})
+	_, baseline := measure(6, 2, keyspaceSettings{})
 	for _, allowsForwarding := range []bool{false, true} {
-		regional, global := measure(keyspaceSettings{keyspaceSiteIndexes: []int{2, 3, 4}, keyspaceVoterCount: 3, allowsForwarding: allowsForwarding})
-		t.Logf("forwarding %t: regional %v, global %v, without a keyspace %v", allowsForwarding, regional, global, baseline)
-		require.LessOrEqual(t, regional, 60*time.Millisecond)
+		regional, global := measure(6, 2, keyspaceSettings{keyspaceSiteIndexes: []int{2, 3, 4}, keyspaceVoterCount: 3, allowsForwarding: allowsForwarding})
+		t.Logf("forwarding %t: regional %v, in a separate cluster %v; global %v, without a keyspace %v", allowsForwarding, regional, separate, global, baseline)
+		require.LessOrEqual(t, regional, separate*115/100)
 		require.LessOrEqual(t, global, baseline*11/10)
 	}
 }
@@ -100,7 +101,7 @@ var keyspaceScenarios = []scenario{
 				s.failf("unavailable", "node %d does not serve its keyspace", n.id)
 			}
 		}
-		s.measureWriteTime(s.nodes[3:], s.slots[0])
+		s.measureWriteTime(s.nodes[3:], s.slots[0], 21)
 		s.dropMessages(nodeIDs{4}, nodeIDs{5, 6})
 		if s.runFor(2 * clustersettings.ConfirmationLifetime); s.getNode(4).process.engine.GetKeyspaceConfirmation(1) != settingssync.Unconfirmed {
 			s.failf("outdated-users", "node 4 confirms its users without the voters of its keyspace")
@@ -130,7 +131,7 @@ var keyspaceScenarios = []scenario{
 		s.waitUntil("unavailable", s.getConvergenceTimeout(), func() string {
 			return chooseValue(s.canReadLocally(s.getNode(4).process, s.slots[0]), "", "node 4 has no lease")
 		})
-		s.measureWriteTime(s.nodes[3:], s.slots[0])
+		s.measureWriteTime(s.nodes[3:], s.slots[0], 21)
 	}},
 	{"keyspace-voters-are-destroyed", 3, 3, func(chosen *settings) {
 		useKeyspace(chosen)
@@ -178,10 +179,10 @@ var keyspaceScenarios = []scenario{
 	{"former-keyspace-voter-is-restored", 3, 3, useKeyspace, func(s *simulation) {
 		backup := s.backUpDisk(6)
 		s.moveKeyspace(3, 4, 5)
-		s.measureWriteTime(s.nodes[3:5], s.slots[0])
+		s.measureWriteTime(s.nodes[3:5], s.slots[0], 21)
 		s.dropMessages(nodeIDs{6}, allNodes, transport.SnapshotChannel) // It keeps the old configuration, and asks for the feed.
 		s.restoreDisk(6, backup)
-		s.measureWriteTime(s.nodes[3:5], s.slots[0])
+		s.measureWriteTime(s.nodes[3:5], s.slots[0], 21)
 		s.healLinks()
 		s.waitUntil("residency", s.getConvergenceTimeout(), s.findForeignCopy)
 	}},
