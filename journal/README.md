@@ -65,6 +65,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [Membership changes](membership.md)
 - [Standby sites](standbys.md)
 - [Regional keyspaces: ranges, engines and creation](keyspaces.md)
+- [Regional keyspaces: commands, clients and tools](keyspace-clients.md)
 
 ## Users, settings and versions
 

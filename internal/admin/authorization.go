@@ -48,7 +48,7 @@ func (g Guard) awaitCurrentUsers(request *http.Request) error {
 		!g.isDataRequest(request) && g.getMemberName(request) != "" {
 		return nil
 	}
-	err := g.CheckUsersConfirmed(time.Now().Add(maxConfirmationWait))
+	err := g.CheckUsersConfirmed(g.getKeyspaceName(request), time.Now().Add(maxConfirmationWait))
 	if err != nil && !g.isDataRequest(request) {
 		return fmt.Errorf("%w; %s", err, certificateRequirement)
 	}
@@ -57,7 +57,7 @@ func (g Guard) awaitCurrentUsers(request *http.Request) error {
 
 func (r requester) checkAuthorization() error {
 	if r.guard.CheckUsersConfirmed != nil && r.guard.isDataRequest(r.request) {
-		if err := r.guard.CheckUsersConfirmed(time.Time{}); err != nil {
+		if err := r.guard.CheckUsersConfirmed(r.guard.getKeyspaceName(r.request), time.Time{}); err != nil {
 			return err
 		}
 	}

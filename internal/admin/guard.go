@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/admin/adminhttp"
 	"github.com/leasekv/leasekv/internal/cluster/security"
 )
 
@@ -21,7 +22,8 @@ type Guard struct {
 	// Users is nil for a cluster without TLS, where nobody authenticates.
 	Users *security.Users
 	// CheckUsersConfirmed returns an error if Users may be outdated. It may wait until deadline, and is nil without Users.
-	CheckUsersConfirmed func(deadline time.Time) error
+	// keyspaceName is empty except for a data request, whose handler must serve only that keyspace.
+	CheckUsersConfirmed func(keyspaceName string, deadline time.Time) error
 	// IsMember reports whether a node is in the cluster. The certificate of a removed node grants nothing.
 	IsMember func(nodeName string) bool
 	// CheckRevocation, unless it is nil, ends the rights of a member's certificate on a connection that is already open.
@@ -70,6 +72,13 @@ func (g Guard) WrapHandler(handler http.Handler) http.Handler {
 
 func (g Guard) isDataRequest(request *http.Request) bool {
 	return request.Method == http.MethodPost && slices.Contains(g.DataPaths, request.URL.EscapedPath())
+}
+
+func (g Guard) getKeyspaceName(request *http.Request) string {
+	if !g.isDataRequest(request) {
+		return ""
+	}
+	return adminhttp.GetKeyspaceName(request)
 }
 
 func (g Guard) isForwarded(request *http.Request) bool {

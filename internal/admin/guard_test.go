@@ -72,7 +72,7 @@ func TestGuardChecksRolesAndNodeCertificates(t *testing.T) {
 		}
 	}
 
-	guard.DataPaths, guard.CheckUsersConfirmed = []string{"/changes"}, func(time.Time) error { return ErrNoMajority }
+	guard.DataPaths, guard.CheckUsersConfirmed = []string{"/changes"}, func(string, time.Time) error { return ErrNoMajority }
 	for _, test := range []struct {
 		requestLine, userName, password, nodeName string
 		expected                                  int

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 
+	"github.com/leasekv/leasekv/internal/admin/adminhttp"
 	"github.com/leasekv/leasekv/internal/admin/status"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/dev/wan"
@@ -64,7 +65,7 @@ func NewHandler(node Node, routes ...Route) http.Handler {
 	}
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { writeResult(writer, nil, 0) })
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, request *http.Request) {
-		if state, name := node.GetStatus(), request.URL.Query().Get("keyspace"); name != "" {
+		if state, name := node.GetStatus(), adminhttp.GetKeyspaceName(request); name != "" {
 			writeResult(writer, state.CheckKeyspaceReady(name), http.StatusServiceUnavailable)
 		} else {
 			writeResult(writer, state.CheckReady(), http.StatusServiceUnavailable)

@@ -116,7 +116,7 @@ func (c *Client) postRequest(ctx context.Context, node *topology.Node, path stri
 	if !c.options.IgnoresDeployment {
 		endpoint.Target = &adminhttp.Target{DeploymentID: c.options.Config.DeploymentID, NodeName: node.Name}
 	}
-	return endpoint.OpenResponse(ctx, http.MethodPost, path, request)
+	return endpoint.OpenResponse(ctx, http.MethodPost, adminhttp.AddKeyspaceName(path, c.options.Keyspace), request)
 }
 
 func (c *Client) probeNode(ctx context.Context, node *topology.Node, request Request) probeResult {

@@ -52,8 +52,12 @@ func (m *settingsManager) awaitConfirmation(keyspace topology.KeyspaceID, deadli
 }
 
 // checkAdminUsersConfirmed is admin.Guard.CheckUsersConfirmed.
-func (m *settingsManager) checkAdminUsersConfirmed(deadline time.Time) error {
-	if state := m.awaitConfirmation(topology.GlobalKeyspace, deadline); state != settingssync.Unconfirmed {
+func (m *settingsManager) checkAdminUsersConfirmed(keyspaceName string, deadline time.Time) error {
+	keyspace := topology.GlobalKeyspace
+	if keyspaceName != "" {
+		keyspace, _ = m.node.GetCluster().FindKeyspace(keyspaceName) // An unknown name needs the global quorum, and the handler refuses it.
+	}
+	if state := m.awaitConfirmation(keyspace, deadline); state != settingssync.Unconfirmed {
 		return confirmationErrors[state]
 	}
 	return admin.ErrNoMajority

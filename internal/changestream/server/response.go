@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/glob"
 	"github.com/leasekv/leasekv/internal/storage"
@@ -41,16 +43,20 @@ func (r *response) readRequest(request *http.Request) error {
 	return json.Unmarshal(body, &r.request)
 }
 
-func (r *response) checkRequest(cluster changestream.ClusterReply) error {
-	switch rangeCount := cluster.Cluster.CountAllRanges(); {
+// checkRequest accepts only ranges of the named keyspace, because the guard may have confirmed the user for that one alone.
+func (r *response) checkRequest(cluster changestream.ClusterReply, keyspaceName string) error {
+	keyspace, err := cluster.Cluster.FindKeyspace(cmp.Or(keyspaceName, topology.GlobalKeyspaceName))
+	switch first, end := cluster.Cluster.GetKeyspaceRanges(keyspace); {
+	case err != nil:
+		return err
 	case r.request.ClusterID != cluster.ClusterID:
 		return fmt.Errorf("cluster_id is %d, expected %d", r.request.ClusterID, cluster.ClusterID)
 	case len(r.request.Match) > command.MaxKeySize:
 		return fmt.Errorf("match has %d bytes, expected at most %d", len(r.request.Match), command.MaxKeySize)
 	default:
 		for index, cursor := range r.request.Cursors {
-			if int(cursor.Range) >= rangeCount || index > 0 && cursor.Range <= r.request.Cursors[index-1].Range {
-				return fmt.Errorf("cursor %d has range %d, expected ascending ranges below %d", index, cursor.Range, rangeCount)
+			if cursor.Range < first || cursor.Range >= end || index > 0 && cursor.Range <= r.request.Cursors[index-1].Range {
+				return fmt.Errorf("cursor %d has range %d, expected ascending ranges below %d and from %d", index, cursor.Range, end, first)
 			}
 		}
 		return nil

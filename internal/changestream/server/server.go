@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/leasekv/leasekv/internal/admin/adminhttp"
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/changestream/changelog"
 	"github.com/leasekv/leasekv/internal/cluster/security"
@@ -114,7 +115,7 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 		_ = json.NewEncoder(writer).Encode(cluster) // A write error means that the client has disconnected.
 		return 0, nil
 	}
-	if err := r.checkRequest(cluster); err != nil {
+	if err := r.checkRequest(cluster, adminhttp.GetKeyspaceName(request)); err != nil {
 		return http.StatusBadRequest, err
 	}
 	if err := r.checkPermissions(); err != nil {

@@ -18,8 +18,11 @@ func (j *RestoreJob) checkTargetKeyspace(m *manifest) error {
 	switch target := j.Cluster.GetCoverage(); {
 	case m.GetRegionalName() != "" && !j.IsKeyspaceNamed:
 		return refusalError{fmt.Errorf("the backup is of keyspace %v; pass --keyspace with the keyspace that must receive its keys", m.Keyspace)}
-	case m.ClusterID == j.Cluster.GetClusterID() && m.GetName() != target.GetName(), !sharesKeys(m.Coverage, target):
+	case !sharesKeys(m.Coverage, target):
 		return refusalError{fmt.Errorf("the backup is of keyspace %s, and has no key of keyspace %s", m.GetName(), target.GetName())}
+	case m.ClusterID == j.Cluster.GetClusterID() && m.GetName() != target.GetName() && j.Overwrites && j.Start == nil:
+		// An earlier release may have continued the backup without recording the omission, so its lack of a key means nothing.
+		return refusalError{fmt.Errorf("the backup began before keyspace %s existed, so it may only fill absent keys of that keyspace; omit --overwrite", target.GetName())}
 	default:
 		return nil
 	}

@@ -42,3 +42,18 @@ func TestRestoreChangesOnlyKeysThatBothSidesCover(t *testing.T) {
 		target.requireValues(t, "card", c.expectedValues[0], "in:card", c.expectedValues[1])
 	}
 }
+
+func TestBackupFromBeforeKeyspaceFillsItButDeletesNothing(t *testing.T) {
+	cluster, store := newModelCluster(1), newMemoryStore()
+	cluster.setValues("in:card", "saved")
+	cluster.createBackup(t, store)
+	cluster.setValues("in:card", "")
+	cluster.coverage = changestream.Coverage{Keyspace: changestream.KeyspaceName{Name: "india", Prefix: "in:"}}
+	job := cluster.newRestoreJob(store, nil)
+	_, err := job.Run(t.Context())
+	require.ErrorContains(t, err, "omit --overwrite")
+	job = cluster.newRestoreJob(store, nil)
+	job.Overwrites = false
+	runRestore(t, job)
+	cluster.requireValues(t, "in:card", "saved")
+}

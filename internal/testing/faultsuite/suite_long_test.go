@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/dev/devcluster"
 	"github.com/leasekv/leasekv/internal/dev/workload"
 	"github.com/leasekv/leasekv/internal/storage/compression"
@@ -42,6 +43,13 @@ func TestScenarios(t *testing.T) {
 	runSuite(t, Options{
 		Cluster:   devcluster.Options{UsesTLS: true},
 		Scenarios: []string{"n-pause-cut", "n-cut-in", "v-clock-cut", "vv-crash", "vv-restore", "majority-pause", "all-reboot", "rolling"},
+	})
+}
+
+func TestKeyspaceScenarios(t *testing.T) {
+	runSuite(t, Options{
+		Cluster:   devcluster.Options{Keyspaces: []config.KeyspaceEntry{{Name: "pacific", Prefix: "ap:", Sites: []string{"singapore", "tokyo", "sydney"}}}},
+		Scenarios: []string{"n-pause-cut", "n-wipe"},
 	})
 }
 
