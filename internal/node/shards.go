@@ -82,7 +82,7 @@ func (s *server) startShards() (err error) {
 		HasNoUsers:  s.credentials == nil, AreSettingsUnverified: s.settings.isUnverified, ReportSettingsVerified: s.settings.markSettingsVerified,
 		MemoryBytes: s.capacity.limits.GetScalableMemoryBytes(), CheckpointInterval: checkpointInterval, DigestInterval: digestPeriod / time.Duration(leaderRangeCount),
 		DictionarySampleCount: compression.DefaultSampleCount, UnusedDictionaryRetention: changelog.MaxRetention,
-		SiteAsymmetries: settings.Clock.SiteAsymmetries, HasDelayedReads: s.readDelay.hasDelayedReads,
+		SiteAsymmetries: settings.Clock.SiteAsymmetries, HasDelayedReads: s.readDelay.hasDelayedReads, UsesRegionalRelays: settings.UsesRegionalRelays,
 		Clock: s.clock, Random: newRandom(), Logger: s.logger,
 		Store: limitedStore{s.store, &s.capacity}, Log: s.work.Log, DiskLedger: &s.capacity.ledger,
 		Changes: s.changes.log, IsLogRolledBack: s.log.GetVerdict() > wal.CounterMissing, IsLogCopied: s.log.IsCopy(),

@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -45,7 +46,12 @@ func main() {
 // card has the keys of one check. Each value starts with its key.
 type card []string
 
-func buildValue(key string) []byte { return append([]byte(key), make([]byte, valueSize-len(key))...) }
+// buildValue fills the rest with random bytes, which the cluster cannot compress.
+func buildValue(key string) []byte {
+	value := make([]byte, valueSize)
+	_, _ = cryptorand.Read(value[copy(value, key):]) // It never fails.
+	return value
+}
 
 func checkValues[T string | []byte](keys card, getValue func(index int) T) error {
 	for index, key := range keys {

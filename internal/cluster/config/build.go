@@ -36,10 +36,11 @@ const (
 func (f *File) Build() (*Config, error) {
 	var check validator
 	built := &Config{
-		DeploymentID:   check.parseID("deployment_id", f.DeploymentID),
-		LeasePeriod:    check.parseSharedSettings(f),
-		MemoryLimit:    check.parseByteSize("memory_limit", f.MemoryLimit, MinMemoryLimit),
-		LeaseTransport: checkChoice(&check, "lease_transport", f.LeaseTransport, LeaseTransportAuto, LeaseTransportTCP),
+		DeploymentID:       check.parseID("deployment_id", f.DeploymentID),
+		LeasePeriod:        check.parseSharedSettings(f),
+		MemoryLimit:        check.parseByteSize("memory_limit", f.MemoryLimit, MinMemoryLimit),
+		LeaseTransport:     checkChoice(&check, "lease_transport", f.LeaseTransport, LeaseTransportAuto, LeaseTransportTCP),
+		UsesRegionalRelays: f.UsesRegionalRelays,
 		Clock: Clock{
 			Source:           checkChoice(&check, "clock.source", f.Clock.Source, ClockSourceNone, ClockSourceStated, ClockSourceChrony, ClockSourceKernel),
 			ChronyAddress:    f.Clock.ChronyAddress,

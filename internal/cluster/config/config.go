@@ -59,6 +59,7 @@ type Config struct {
 	Clock              Clock
 	Visibility         Visibility
 	LeaseTransport     string
+	UsesRegionalRelays bool
 	// ClusterClientPortOffset is added to a client port to get the port for cluster clients. Zero turns that port off.
 	ClusterClientPortOffset int
 	// CredentialsDirectory is the directory of package security, or empty for a cluster without TLS and users.

@@ -33,6 +33,7 @@ type File struct {
 	MemoryLimit             string             `toml:"memory_limit" comment:"Memory per node."`
 	ChangeHistoryLimit      string             `toml:"change_history_limit,omitempty"`
 	LeaseTransport          string             `toml:"lease_transport"`
+	UsesRegionalRelays      bool               `toml:"regional_relays,omitempty"`
 	ClusterClientPortOffset int                `toml:"cluster_client_port_offset" comment:"The slot map sends cluster clients to each client port plus this. 0 turns that port off."`
 	CredentialsDirectory    string             `toml:"credentials_dir" comment:"Directory of the certificates and users, relative to this file. Empty turns TLS and authentication off."`
 	Clock                   ClockSection       `toml:"clock"`

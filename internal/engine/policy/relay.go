@@ -12,6 +12,10 @@ const (
 	relapseFactor = 4
 	// maxSuspensionPeriods is the longest suspension, in lease periods.
 	maxSuspensionPeriods = 8
+	// detourWeight makes a detour of 35 ms outweigh three followers of the nearer voter.
+	detourWeight = 3
+	// maxRelayWait bounds the wait of a read when a relay stalls. A site whose entries arrive too late for that uses no relay.
+	maxRelayWait = 50 * time.Millisecond
 )
 
 // RelaySuspension is the time for which a holder gets its entries from the voters, because its relay was late.
@@ -48,11 +52,21 @@ type RelayTiming struct {
 // getBatchingDelay covers a flush at each end of a path, and one for scheduling delays.
 func (t RelayTiming) getBatchingDelay() time.Duration { return 3 * t.FlushInterval }
 
-// GetScheduledDeadline returns the last time at which a voter can still deliver the entry by visibleAt. It is never before the
-// usual arrival, or a site that is far from every voter could use no relay. An intent that is late has a late entry too.
+// GetScheduledDeadline returns the last time at which a voter can still deliver the entry by visibleAt. If a feed may be
+// later than that, it allows up to maxRelayWait more, or few sites could use a relay. An intent that is late has a late entry too.
 func (t RelayTiming) GetScheduledDeadline(proposedAt, intentSeenAt, visibleAt clock.Instant) clock.Instant {
-	usualArrivalAt := max(proposedAt.Add(t.MaxHolderRoundTrip), intentSeenAt.Add(t.MaxHolderRoundTrip/2)).Add(t.getBatchingDelay())
-	return max(usualArrivalAt, visibleAt.Add(-t.VoterRoundTrip-t.getBatchingDelay()))
+	requestAt := visibleAt.Add(-t.VoterRoundTrip - t.getBatchingDelay())
+	deadline := min(max(requestAt, proposedAt.Add(t.MaxHolderRoundTrip+t.getBatchingDelay())), requestAt.Add(maxRelayWait))
+	return deadline.Add(max(intentSeenAt.Sub(proposedAt)-t.MaxHolderRoundTrip/2-t.FlushInterval, 0))
+}
+
+// GetDetourCost returns what a relay adds to the cost of a source with the given round trip. At a site that is far from every
+// voter, the entries of a still farther one would be overdue at the relay's follower.
+func (t RelayTiming) GetDetourCost(roundTrip time.Duration) time.Duration {
+	if t.VoterRoundTrip < t.MaxHolderRoundTrip/3 {
+		return 0
+	}
+	return detourWeight * max(roundTrip-t.VoterRoundTrip, 0)
 }
 
 // GetUnscheduledDeadline returns the usual arrival of an entry whose proposal time is unknown. needsCommit is set for an

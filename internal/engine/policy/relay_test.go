@@ -30,7 +30,9 @@ func TestRelayDeadlineLeavesTimeForAVoter(t *testing.T) {
 	convert := func(milliseconds time.Duration) clock.Instant { return clock.Instant(milliseconds * time.Millisecond) }
 	timing := RelayTiming{MaxHolderRoundTrip: 300 * time.Millisecond, VoterRoundTrip: 40 * time.Millisecond, FlushInterval: 10 * time.Millisecond}
 	require.Equal(t, convert(380), timing.GetScheduledDeadline(0, convert(100), convert(450)))
-	require.Equal(t, convert(580), timing.GetScheduledDeadline(0, convert(400), convert(450)), "the intent is late")
+	require.Equal(t, convert(620), timing.GetScheduledDeadline(0, convert(400), convert(450)), "the intent is late")
+	timing.VoterRoundTrip = 110 * time.Millisecond
+	require.Equal(t, convert(330), timing.GetScheduledDeadline(0, convert(100), convert(450)), "a feed may take this long")
 	timing.VoterRoundTrip = 200 * time.Millisecond
-	require.Equal(t, convert(330), timing.GetScheduledDeadline(0, convert(100), convert(450)), "no voter is near")
+	require.Equal(t, convert(270), timing.GetScheduledDeadline(0, convert(100), convert(450)), "no voter is near")
 }

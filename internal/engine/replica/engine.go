@@ -111,6 +111,9 @@ type Options struct {
 	IsLogCopied bool
 	// HasDelayedReads is as in policy.Feedback, and safe for concurrent use.
 	HasDelayedReads func() bool
+	// UsesRegionalRelays makes the non-voter sites near one voter share one copy of its feed. It is off by default, because a
+	// relay that stalls can then delay the reads of other sites. Set it if the voters' uplinks limit the writes; see journal/relays.md.
+	UsesRegionalRelays bool
 	// PolicyOverride is nil except in simulations.
 	PolicyOverride policy.Override
 	// ColdKeyOverride is PolicyOverride for the decision that a key is cold, which the few keys of a simulation never are.
@@ -204,6 +207,7 @@ type Engine struct {
 	keys               keyTracker
 	feedMeter          feedRateMeter
 	relays             relayMonitor
+	region             regionState
 	postponement       postponeState
 	arrivals           arrivalClock
 	copy               copyState

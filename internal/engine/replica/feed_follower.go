@@ -182,14 +182,21 @@ func (r *replica) getSourceCost(l *voterSubscription) time.Duration {
 	} else if p.isCatchingUp {
 		cost += urgentCostDifference / 2
 	}
-	if e.isTimelyVoterInSite(p) { // It sends nothing over the WAN, whatever its load.
+	if r.isPreferredSource(p) {
 		return cost - 2*sourceHysteresis
+	}
+	if len(r.relayCursors) > 0 {
+		cost += e.relays.timing.GetDetourCost(p.roundTrip.GetEstimate())
 	}
 	return cost + p.roundTrip.GetEstimate() + time.Duration(p.followerCount)*followerPenalty + p.feedPath.getFeedRateCost(addedRate)
 }
 
-func (e *Engine) isTimelyVoterInSite(p *peer) bool {
-	return e.cluster.SupportsRelays() && e.isSameSitePeer(p) && (p.feedPath.lastSlowFeedAt == 0 || e.clock.now.Sub(p.feedPath.lastSlowFeedAt) > 2*e.timing.Period)
+// isPreferredSource reports whether the range follows the voter whatever its load, unless its feed has lagged. A voter of this
+// site needs no WAN, and a regional relay has no time for a detour.
+func (r *replica) isPreferredSource(voter *peer) bool {
+	e, lastSlowFeedAt := r.engine, voter.feedPath.lastSlowFeedAt
+	return e.cluster.SupportsRelays() && (e.isSameSitePeer(voter) || e.isRegionVoter(voter) && r.findRegionalRelayID() == e.self.id) &&
+		(lastSlowFeedAt == 0 || e.clock.now.Sub(lastSlowFeedAt) > 2*e.timing.Period)
 }
 
 // isSourceDelivering reports whether the feed of the source still arrives, for any range.
@@ -358,7 +365,7 @@ func (r *replica) checkFeedProgress() (isBehind bool) {
 		r.follower.isSnapshotPending = false // The source sends no snapshot of any range, so the request was lost.
 	}
 	e.healthMonitor.nextCopyLag = max(e.healthMonitor.nextCopyLag, r.getFeedLag())
-	if r.follower.relay.isOnlySource && r.canExtendLog() {
+	if r.follower.relay.requestedAt != 0 && r.canExtendLog() {
 		r.checkRelayProgress()
 	}
 	if r.follower.source == nil || r.follower.isSnapshotPending || r.follower.install != nil || r.state.IsLoaded && !r.canExtendLog() {

@@ -21,10 +21,12 @@ type relayCursor struct {
 	isHeld bool // The range is in the stream's heldReplicas.
 }
 
-// canRelayTo reports whether the configuration makes this node the relay of the range for p, and it keeps up.
+// canRelayTo reports whether this node may be the relay of the range for p, and keeps up. A relay to other sites follows
+// a voter, so no path has a cycle or more than two relays.
 func (r *replica) canRelayTo(p *peer) bool {
 	e := r.engine
-	return r.voter == nil && r.state.IsLoaded && r.state.IsCopyInEpoch() && r.follower.install == nil && !e.isExcluded() && e.findRelayID(p.id, r.id) == e.self.id
+	isRelay := e.findSiteRelayID(p.id, r.id) == e.self.id || r.follower.relay.peer == nil && r.findRegionalRelayID() == e.self.id && e.isPlaced(p.id, r.id)
+	return isRelay && r.voter == nil && r.state.IsLoaded && r.state.IsCopyInEpoch() && r.follower.install == nil && !e.isExcluded()
 }
 
 func (r *replica) findRelayCursor(s *voterStream) *relayCursor {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 
 // relayLink is a range's use of its relay.
 type relayLink struct {
-	peer *peer // The relay by the configuration, or nil.
+	peer *peer // The relay that findRelay has chosen, or nil.
 	// requestedAt is when the range began to follow peer. It is zero while the range does not.
 	requestedAt   clock.Instant
 	nextRequestAt clock.Instant
@@ -43,8 +44,8 @@ type relayMonitor struct {
 	nextRetryAt clock.Instant
 }
 
-// findRelayID returns the node from which holder should get the entries of a range, or zero if that is any voter.
-func (e *Engine) findRelayID(holder topology.NodeID, rangeID topology.RangeID) topology.NodeID {
+// findSiteRelayID returns the first copy of a range at the site of holder, or zero unless holder has another.
+func (e *Engine) findSiteRelayID(holder topology.NodeID, rangeID topology.RangeID) topology.NodeID {
 	if node := e.cluster.GetNode(holder); node != nil {
 		if holders := e.cluster.GetHolders(node.Site, rangeID); slices.Index(holders, holder) > 0 {
 			return holders[0]
@@ -55,11 +56,12 @@ func (e *Engine) findRelayID(holder topology.NodeID, rangeID topology.RangeID) t
 
 // findRelay returns nil for a voter, and if the relay is one: an ordinary feed then serves the purpose.
 func (r *replica) findRelay() *peer {
-	id := r.engine.findRelayID(r.engine.self.id, r.id)
-	if id == 0 || r.voter != nil || r.findVoterSubscription(r.engine.peers[id]) != nil {
+	e := r.engine
+	id := cmp.Or(e.findSiteRelayID(e.self.id, r.id), r.findRegionalRelayID())
+	if id == 0 || id == e.self.id || !r.isPlaced || r.voter != nil || r.findVoterSubscription(e.peers[id]) != nil {
 		return nil
 	}
-	return r.engine.getPeer(id)
+	return e.getPeer(id)
 }
 
 // updateRelays is called at each tick.
@@ -67,6 +69,7 @@ func (e *Engine) updateRelays() {
 	if !e.cluster.SupportsRelays() {
 		return
 	}
+	e.updateRegionIfDue()
 	timing := policy.RelayTiming{VoterRoundTrip: e.leases.maxRoundTrip, FlushInterval: e.flushInterval}
 	congestedVoterCount := 0
 	for _, p := range e.peerList {
@@ -133,7 +136,7 @@ func (r *replica) updateRelay() {
 		r.leaveRelay()
 		e.scheduleRelayRetry()
 	case !link.peer.relay.isUsable || link.isOnlySource:
-	case e.clock.now < link.nextRequestAt || r.getFeedLag() > e.getMaxFeedLag():
+	case e.clock.now < link.nextRequestAt || r.getFeedLag() > e.getMaxFeedLag() || e.isExcluded():
 		e.scheduleRelayRetry()
 	case link.requestedAt == 0:
 		link.requestedAt = e.clock.now
@@ -256,7 +259,7 @@ func (e *Engine) checkRelayedEntries() {
 	}
 }
 
-// sampleRelay extends the suspension of a relay that is still later than the voters, so that no read waits for its return.
+// sampleRelay extends the suspension of a relay that is still later than the voters, so that no read waits after its return.
 func (r *replica) sampleRelay(from *peer, arrived *rangelog.Entry) {
 	e := r.engine
 	if !from.relay.suspension.IsSuspended(e.clock.now) || from != r.follower.relay.peer || arrived.VisibleAt == 0 || !e.clock.wall.IsBounded() {
@@ -273,10 +276,16 @@ func (e *Engine) hasOtherCauseOfDelay(relay *peer) bool {
 	return e.hasBacklog() || isRunning && (e.mayHaveInputBacklog() || e.relays.areVotersCongested || e.isFailoverRecent())
 }
 
-// checkRelayProgress is checkFeedProgress for a range that lacks a released entry, and follows only its relay. That entry
+// checkRelayProgress is checkFeedProgress for a range that lacks a released entry, and follows its relay. That entry
 // may have no intent, or one whose deadline an overload has suspended.
 func (r *replica) checkRelayProgress() {
 	e, timeout := r.engine, r.engine.timing.GetSilenceTimeout()
+	if !r.follower.relay.isOnlySource {
+		if r.getFeedLag() > e.getMaxFeedLag() { // Both feeds are late, so the second only loads this node's link.
+			r.leaveRelay()
+		}
+		return
+	}
 	if e.hasOtherCauseOfDelay(r.follower.relay.peer) {
 		timeout = e.timing.Period
 	}

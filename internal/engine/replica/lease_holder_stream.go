@@ -102,6 +102,9 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 		slowness := e.exclusion.meter.GetSlowness()
 		payload = message.Slowness{Cause: uint8(slowness.Cause), Level: uint8(slowness.Level)}.AppendTo(payload)
 		payload = e.appendCapacityReport(payload)
+		if p.subscribedRangeCount > 0 && e.isRegionVoter(p) {
+			payload = message.RegionMemberKind.AppendTo(payload, 0)
+		}
 	}
 	payload = append(payload, records...)
 	s.needsRenewal = false
@@ -223,6 +226,10 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 		e.receiveAttestation(p, &p.holderStream.settings, p.holderStream.settingsReplies.Current.EchoAt, d)
 	case message.UnverifiedSettingsKind:
 		p.holderStream.settingsReplies.Current.IsUnverified = true
+	case message.RegionRelaysKind:
+		if nodes := d.ReadRegionRelays(); d.IsValid() {
+			e.receiveRegionRelays(p, nodes)
+		}
 	case message.RelayEndKind:
 		e.getReplica(d.Range).leaveRelayIfFrom(p)
 	case message.PromiseTimeKind:

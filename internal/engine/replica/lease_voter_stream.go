@@ -44,6 +44,7 @@ type voterStream struct {
 	isLagging, isCongested, hasLease bool
 	pauses                           policy.PauseReport
 	slowness                         policy.Slowness
+	isRegionMember                   bool
 
 	load      holderLoad
 	capacity  holderCapacity
@@ -221,6 +222,8 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 			e.receiveLoadReport(s, d.ReadLoadReport())
 		case message.SubscribeKind, message.UnsubscribeKind, message.AcknowledgeKind, message.FollowKind, message.UnfollowKind:
 			e.getReplica(d.Range).receiveHolderStreamRecord(s, d)
+		case message.RegionMemberKind:
+			s.isRegionMember = true
 		case message.RelayFollowKind:
 			if last := d.ReadPosition(); d.IsValid() {
 				e.getReplica(d.Range).startRelaying(s, last)
@@ -250,7 +253,7 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 
 func (e *Engine) receiveHolderReport(s *voterStream, report message.HolderReport) {
 	s.capacity, s.pauses = holderCapacity{}, policy.PauseReport{}
-	s.slowness = policy.Slowness{}
+	s.slowness, s.isRegionMember = policy.Slowness{}, false
 	s.clockRequest = clockRequest{sentAt: report.ClockSentAt, atArrival: e.options.Clock.Read()}
 	s.roundTrip, s.lead, s.isLagging = report.RoundTrip, report.Lead, report.IsLagging
 	s.hasLease, s.isCongested, s.demand = report.HasLease, report.IsCongested, policy.Cost(report.Demand)
@@ -321,6 +324,9 @@ func (e *Engine) sendLeaseReply(p *peer) {
 			MaxHolderRoundTrip: e.grants.maxHolderRoundTrip, Clock: e.answerClockRequest(s.clockRequest), StarvedQueueDelay: e.getStarvedQueueDelay(),
 		}.AppendTo(payload)
 		payload = message.Exclusion(s.exclusion.Cause).AppendTo(payload)
+		if s.isRegionMember {
+			payload = e.region.relayNodes.AppendTo(payload)
+		}
 	}
 	payload = append(payload, records...)
 	s.needsReport = false

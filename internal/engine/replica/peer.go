@@ -55,6 +55,7 @@ type peer struct {
 	followerCount             int         // The number of nodes that the peer feeds, as it last reported.
 	feedPath                  feedPath
 	relay                     relayPeer
+	regionRelaySites          []string       // As the peer last reported.
 	transitPaths              []*transitPath // Of the entries that the peer proposes.
 	maxHolderRoundTrip        time.Duration
 	exclusionCause            policy.SlowCause // For which the peer excludes this node.

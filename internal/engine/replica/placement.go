@@ -146,8 +146,8 @@ func (r *replica) updateRoutes() {
 	if r.voter != nil && r.voter.leader != nil {
 		r.voter.leader.isBestPossible, r.voter.leader.hasLateVoter = false, true
 	}
-	r.reconcileRelaying()
 	r.updateRelay()
+	r.reconcileRelaying()
 	r.chooseSource()
 }
 

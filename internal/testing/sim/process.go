@@ -127,7 +127,7 @@ func (s *simulation) startNode(n *node) {
 	p.log.Log = interruptibleLog{n.disk.log, p}
 	engines, err := replica.NewEngineSet(replica.Options{
 		NodeID: n.id, Cluster: p.cluster, LeasePeriod: cmp.Or(s.editedLeasePeriod, s.leasePeriod), Visibility: s.visibility, MemoryBytes: s.memoryBytes, MaxBatchBytes: s.maxBatchBytes,
-		CheckpointInterval: s.checkpointInterval, DigestInterval: s.digestInterval, OmitsPauseMargin: s.omitsPauseMargin, SiteAsymmetries: s.statedAsymmetries, LeaderSites: s.leaderSites,
+		CheckpointInterval: s.checkpointInterval, DigestInterval: s.digestInterval, OmitsPauseMargin: s.omitsPauseMargin, SiteAsymmetries: s.statedAsymmetries, UsesRegionalRelays: s.usesRegionalRelays, LeaderSites: s.leaderSites,
 		Clock: p, Random: rand.New(&processRandom{rand.NewPCG(s.random.Uint64(), 0), s.hasEqualNonces}), DictionarySampleCount: chooseValue(s.hasDocuments, documentSampleCount, 0),
 		DiskLedger: &n.diskLedger, Host: p, PolicyOverride: p.overridePolicy, ColdKeyOverride: s.overrideColdKey, Logger: slog.New(probingHandler{handler, p}),
 		Changes: p.changes, Store: observedStore{n.disk.store, p}, Log: &p.log, IsLogRolledBack: n.disk.isRolledBack, IsLogCopied: n.disk.isCopy, Settings: n.disk.settings,

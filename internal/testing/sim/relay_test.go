@@ -10,7 +10,7 @@ import (
 	"github.com/leasekv/leasekv/internal/network/transport"
 )
 
-// The roles in range 0, which the clients use, at the site of addRelayedSite.
+// The roles in range 0, which the clients use, after addRelayedSite or addRegion.
 const relayID, relayFollowerID topology.NodeID = 4, 5
 
 var threeVoters = nodeIDs{1, 2, 3}
@@ -23,7 +23,39 @@ func addRelayedSite(chosen *settings) {
 	}
 }
 
+// addRegion puts three non-voter sites 10 ms from each other. They are nearest to node 2, and node 4 is the nearest of them.
+func addRegion(chosen *settings) {
+	chosen.usesRegionalRelays, chosen.visibility.Mode = true, replica.ScheduleAll
+	chosen.getLatency = func(from, to int) time.Duration {
+		switch low, high := min(from, to), max(from, to); {
+		case low == 1 && high == 3:
+			return 5 * time.Millisecond
+		case low == 1 && high > 3, low >= 3:
+			return 10 * time.Millisecond
+		default:
+			return 100 * time.Millisecond
+		}
+	}
+}
+
 var relayScenarios = []scenario{
+	{"value-enters-a-region-once", 3, 3, addRegion, func(s *simulation) {
+		s.waitUntilRelayed()
+		s.requireFeedSenders(relayID, 2)
+		s.requireFeedSenders(relayFollowerID, relayID)
+		s.requireFeedSenders(6, relayID)
+	}},
+	{"regional-relay-withholds-entries", 3, 3, addRegion, func(s *simulation) {
+		s.waitUntilRelayed()
+		s.stallMessages(s.leasePeriod, nodeIDs{relayID}, allNodes, transport.FeedChannel)
+		s.requireNoWaitAtRelayFollower()
+	}},
+	{"region-replaces-its-relay", 3, 3, addRegion, func(s *simulation) {
+		s.waitUntilRelayed()
+		s.crashNode(s.getNode(relayID))
+		s.repeatWrites(1, 3*s.leasePeriod)
+		s.requireFeedSenders(6, relayFollowerID)
+	}},
 	{"value-enters-a-site-once", 3, 1, addRelayedSite, func(s *simulation) {
 		s.waitUntilRelayed()
 		s.requireFeedSenders(relayFollowerID, relayID)
@@ -146,12 +178,15 @@ func (s *simulation) requireNoWaitAtRelayFollower() {
 	s.requireReadsWithin(relayFollowerID, 5*time.Millisecond)
 }
 
-// TestRelaySeeds gives every non-voter site several copies, and changes their order during the random faults.
+// TestRelaySeeds gives non-voter sites several copies, and changes their order during the random faults. Half of the seeds use regional relays.
 func TestRelaySeeds(t *testing.T) {
 	runSeeds(t, max(*seedCount/50, 2), func(seed uint64) {
 		chosen := drawSettings(seed)
 		chosen.voterSiteCount, chosen.rangeCount, chosen.copiesPerSite, chosen.standbySettings = 3, 4, 2+int(seed%6/5), standbySettings{}
 		chosen.siteNodeCounts = []int{1, 1, 1 + int(seed%2), 2 + int(seed%3/2), 2}[:4+seed%4/3]
+		if chosen.usesRegionalRelays = seed%4 >= 2; chosen.usesRegionalRelays {
+			chosen.siteNodeCounts = append(chosen.siteNodeCounts, 1, 1)
+		}
 		violation := runScript(seed, getTraceOutput(), chosen, func(s *simulation) {
 			s.schedule(s.drawDuration(0, s.faultPhase), func() {
 				if !s.isReplacingVoter {

@@ -35,6 +35,7 @@ type settings struct {
 	clockBound         time.Duration
 	hasUnboundedClocks bool
 	hasFullDisks       bool
+	usesRegionalRelays bool
 	// hasPaddedSnapshots makes each existing key of a snapshot fill a chunk, so that installations get interrupted.
 	hasPaddedSnapshots bool
 	// wholeSnapshotChunkCount is the number of padding chunks at the start of each whole snapshot.
