@@ -135,6 +135,7 @@ func TestBulkWriteCountsFromTheLaterOfItsArrivalAndTheLastReply(t *testing.T) {
 	for _, isFirst := range []bool{true, false} {
 		c.receivedAt = time.Time{}
 		c.executeCommand([][]byte{[]byte("PERSIST"), []byte("card")})
+		c.pipeline.submitBatch()
 		write := site.takeRequests(t, 1)[0]
 		site.completeRequests(write)
 		_, err := io.ReadFull(client, make([]byte, len(":0\r\n")))

@@ -117,7 +117,7 @@ func (p *pipeline) handleWriteReply(t *task, priority command.Priority, reply []
 		p.delayTask(t)
 	case outcome == protocol.Overloaded && priority == command.BulkPriority:
 		p.answerTask(t, fmt.Appendf(nil, "%s; %s\r\n", bytes.TrimSpace(reply), bulkModeRemedy), false)
-	case outcome == protocol.Rejected && batchCount > 1: // The transaction exceeds a limit on values or replies.
+	case (outcome == protocol.Rejected || outcome == protocol.OutOfMemory) && batchCount > 1: // A part of the transaction may be within the limit.
 		t.maxBatchCount = batchCount / 2
 		p.order.requeueWrite(t) // It cannot fail for an exclusive task.
 		p.reportProgress()

@@ -140,6 +140,7 @@ func (c *connection) handleInput() (isFinished bool) {
 			}
 		}
 		if len(c.output) > 0 {
+			c.pipeline.submitBatch()
 			return false // It has yielded the loop. The next receive repeats any error.
 		}
 		if err == syscall.EAGAIN { //nolint:errorlint // It is never wrapped, and this is the hot path.
@@ -153,6 +154,7 @@ func (c *connection) handleInput() (isFinished bool) {
 			c.yieldProcessor() // A bulk client must not hold the processor for a whole time slice.
 		}
 	}
+	c.pipeline.submitBatch()
 	c.reportInput(len(c.input) > 0)
 	c.releaseWorkspace()
 	return c.shouldStop()

@@ -84,6 +84,9 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 	isCachingRequested := c.isCachingRequested
 	c.isCachingRequested = false
 	spec, err := command.Resolve(arguments)
+	if c.pipeline.batch != nil && (spec == nil || spec.Flags&command.FlagWrite == 0) {
+		c.pipeline.submitBatch()
+	}
 	if c.needsAuthentication() {
 		c.unauthenticatedCount++
 		c.isClosing = c.unauthenticatedCount >= MaxUnauthenticatedCount

@@ -15,6 +15,8 @@ type keyUsage struct {
 	lastAdded, lastStarted *task
 }
 
+func (u *keyUsage) startWrite(t *task) { u.startedWriteCount, u.lastStarted = u.startedWriteCount+1, t }
+
 // slotQueue holds the tasks of one slot that wait. They start in order.
 type slotQueue struct {
 	slot  topology.Slot
@@ -56,12 +58,7 @@ func (o *keyOrder) hasKey(key []byte) bool { return o.usages[string(key)] != nil
 // adds another request.
 func (o *keyOrder) addRequest(request *command.Request, added *part, isExclusive bool) (isStarted bool) {
 	if shared := o.joinWaitingTask(request, added); shared != nil {
-		for _, key := range request.Keys {
-			if usage := o.usages[string(key)]; usage == nil || usage.lastAdded != shared {
-				shared.keys = append(shared.keys, key)
-				o.addUsage(shared, key)
-			}
-		}
+		o.addKeys(shared, request)
 		return false
 	}
 	o.lastSequence++
@@ -84,6 +81,16 @@ func (o *keyOrder) addRequest(request *command.Request, added *part, isExclusive
 		o.lastExclusiveQueue = queue
 	}
 	return false
+}
+
+// addKeys follows the addition of request to t.
+func (o *keyOrder) addKeys(t *task, request *command.Request) {
+	for _, key := range request.Keys {
+		if usage := o.usages[string(key)]; usage == nil || usage.lastAdded != t {
+			t.keys = append(t.keys, key)
+			o.addUsage(t, key)
+		}
+	}
 }
 
 // joinWaitingTask returns the waiting task that has taken request, or nil.
@@ -159,7 +166,7 @@ func (t *task) setStarted(isStarted bool) {
 		case !t.isWrite && !t.isLogged:
 			usage.hasStartedRead = isStarted
 		case isStarted:
-			usage.startedWriteCount, usage.lastStarted = usage.startedWriteCount+1, t
+			usage.startWrite(t)
 		default:
 			usage.startedWriteCount--
 		}

@@ -82,6 +82,8 @@ type pipeline struct {
 
 	// hasWriteFailed belongs to the goroutine that flushes, or to that of the connection while isBusy is clear.
 	hasWriteFailed bool
+	// batch is the open batch of bulk mode, or nil. It belongs to the connection's goroutine.
+	batch *task
 	// clockBound is the clock.Instant of CLIENT CLOCK, or zero if the clock had reached it.
 	clockBound atomic.Int64
 	// clientDeadline is set by CLIENT DEADLINE, or zero. It belongs to the connection's goroutine.
@@ -103,8 +105,11 @@ func (p *pipeline) waitUntil(condition func() bool) (hasWaited bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for ; !condition(); hasWaited = true {
-		p.socket.LeaveLoop()
-		p.progress.Wait()
+		if p.socket.LeaveLoop(); p.batch != nil {
+			p.submitBatchUnlocked()
+		} else {
+			p.progress.Wait()
+		}
 	}
 	return hasWaited
 }
@@ -153,11 +158,17 @@ func (p *pipeline) enqueueRequests(pending *pendingReply, requests []*command.Re
 	} else {
 		p.scheduleTimeout(pending)
 	}
+	if !isLate && len(requests) == 1 && p.extendBatch(requests[0], &pending.parts[0]) {
+		p.chargeMemory(pending, requests[0].GetSize())
+		p.reportProgress()
+		return
+	}
+	p.submitBatchUnlocked()
 	// A timeout may answer the command while the mutex is released.
 	for index := 0; index < len(requests) && pending.unfinishedCount > 0; index++ {
 		request, added := requests[index], &pending.parts[index]
 		p.chargeMemory(pending, request.GetSize())
-		if p.order.addRequest(request, added, p.isBulkMode) {
+		if p.order.addRequest(request, added, p.isBulkMode) && (len(requests) > 1 || !p.openBatch(added.task)) {
 			p.mutex.Unlock()
 			if len(requests) > 1 {
 				p.startTask(added.task) // Most slots of a split read can be read locally.

@@ -34,7 +34,7 @@ type part struct {
 // task is one call of the Backend: a write, or reads that are answered from one state of their keys.
 type task struct {
 	// requests holds one write, or distinct reads of one slot. In an exclusive task any commands of the slot may follow
-	// the write, each with one element of parts. They are fixed while isStarted is set.
+	// the write, each with one element of parts. They are fixed while the Backend has the task.
 	requests []*command.Request
 	parts    []*part
 	sequence uint64
@@ -43,7 +43,7 @@ type task struct {
 	usages []*keyUsage
 	// isWrite is set if the task began with a write.
 	isWrite bool
-	// isStarted is set while the Backend has the task.
+	// isStarted is set while the task is the open batch, or the Backend has it.
 	isStarted, isFinished bool
 	// isLogged marks reads that are submitted as a write, and so are never answered locally.
 	isLogged bool
