@@ -67,6 +67,8 @@ A range's trial of a dictionary also runs in the engine. With 1,024 ranges at on
 [benchmarks-components.md](../docs/benchmarks-components.md#compression) has the current figures. For random values, alternating runs gave a voter 0.72, 0.69 and 0.70 cores without compression
 and 0.83, 0.76 and 0.77 with it. The non-voter, which only tests one byte of each record, also rose by 2 to 12% in those runs, so they cannot resolve 3%. In a profile of a voter, the added functions are 0.25%.
 
+Before the sampler's fix, three alternating runs of 5,000 checks a second gave a non-voter 0.35, 0.33 and 0.29 cores without compression and 0.50, 0.40 and 0.41 with it, or 23 µs more for a check.
+
 ## Not done
 
 - **Fewer dictionaries at a holder.** A decompression takes 6.6 µs with one dictionary, 7.3 µs with 16 and 14 to 17 µs with 128 (`BenchmarkManyDictionaries`). A leader's ranges share one,
