@@ -51,7 +51,7 @@ type benchRunCommand struct {
 
 	profileFlags   `group:"Workload"`
 	SkipsLoad      bool   `name:"no-load" group:"Workload" xor:"load,checkpoint" help:"Reuse the keys that an earlier run loaded. Replies are still checked."`
-	IsLoadOnly     bool   `name:"load-only" group:"Workload" xor:"load,log" help:"Load the keys and exit. --writes then limits the keys per second."`
+	IsLoadOnly     bool   `name:"load-only" group:"Workload" xor:"load,log" help:"Load the keys and exit. With --writes, load that many keys per second, as ordinary writes."`
 	CheckpointPath string `name:"checkpoint" group:"Workload" xor:"checkpoint" placeholder:"FILE" help:"Save the progress of the preload here, and resume from it."`
 	WriteLogPath   string `name:"write-log" group:"Workload" xor:"log" placeholder:"FILE" help:"Save every write and its outcome here, for 'bench verify'."`
 

@@ -150,7 +150,8 @@ type Options struct {
 	SkipLoad bool
 	// CheckpointPath, if set, names the file in which the preload saves its progress, and from which it resumes.
 	CheckpointPath string
-	// LoadRate, if not zero, limits the keys per second that all processes together preload.
+	// LoadRate, if not zero, limits the keys per second that all processes together preload. The preload then needs no
+	// backpressure, and so sends ordinary writes, which no slow non-voter delays.
 	LoadRate float64
 	// WriteLogPath, if set, names a file that gets every write of the process, for Verify.
 	WriteLogPath string

@@ -106,7 +106,7 @@ func (g *generator) sendRequest(r request, expectedValue []byte) {
 		routed.sendRequest(r, expectedValue)
 		return
 	}
-	if r.command.isMultiSet() {
+	if r.command.isMultiSet() && g.options.LoadRate == 0 {
 		class = bulkModeClass
 	} else if r.isBulk {
 		class = bulkClass
