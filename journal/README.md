@@ -9,6 +9,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [Scheduled visibility](scheduled-visibility.md)
 - [The visibility grid and the check p99](visibility-grid.md)
 - [A coarse grid for hot keys (not adopted)](coarse-grid.md)
+- [Fast freezes](fast-freezes.md)
 - [Postponed visibility](postponed-visibility.md)
 - [Who evaluates the release rule](release-by-every-voter.md)
 - [The time of a failover](failover.md)
