@@ -29,8 +29,8 @@ func (c *connection) delayRead(read delayedRead, slot topology.Slot, keys [][]by
 	}
 	delay, isBrief := c.server.backend.GetClockWait(slot, keys)
 	if isBrief {
+		c.getReceiveTime() // Before the timer starts, so that the recorded latency includes the whole delay.
 		c.socket.ScheduleHandler(delay)
-		c.getReceiveTime()
 		read.delayCount = c.delayedRead.delayCount + 1
 		c.delayedRead = read
 	}
