@@ -10,6 +10,8 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [The visibility grid and the check p99](visibility-grid.md)
 - [A coarse grid for hot keys (not adopted)](coarse-grid.md)
 - [Fast freezes](fast-freezes.md)
+- [Leader sites](leader-sites.md)
+- [Placement advice](placement-advice.md)
 - [Postponed visibility](postponed-visibility.md)
 - [Who evaluates the release rule](release-by-every-voter.md)
 - [The time of a failover](failover.md)

@@ -56,7 +56,8 @@ func (input *adviceInput) listCosts(option advice.Option) []string {
 		costs = append(costs, fmt.Sprintf("The leader sites %s are in one region, so their ranges may need elections together.", strings.Join(option.RegionLeaders, ", ")))
 	}
 	if count := len(option.LeaderSites); count > 0 && count < voterCount {
-		costs = append(costs, fmt.Sprintf("Each leader site leads %.2g times its equal share of the ranges.", float64(voterCount)/float64(count)))
+		costs = append(costs, fmt.Sprintf("Each leader site leads %.2g times its equal share of the ranges.", float64(voterCount)/float64(count)),
+			"When a voter site fails, reads of keys that are being written may wait longer than without leader sites.")
 	}
 	voterCounts := map[string]int{}
 	for _, site := range input.network.Sites {
