@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -41,7 +42,7 @@ func TestReadThatWaitsForTheClockIsRepeatedWithoutARequest(t *testing.T) {
 		latencies := make(chan time.Duration, 1)
 		site := start(t, Options{SlowReadThreshold: delay, RecordDelayedRead: func(latency time.Duration) { latencies <- latency }})
 		client := blockCard(t, site, func() time.Duration {
-			site.update(func() { site.blockedKey = "" })
+			site.update(func() { site.unblockAt = cmp.Or(site.unblockAt, time.Now().Add(delay)) }) // A stale event can wake the read early.
 			return delay
 		})
 		site.holdRequests()

@@ -59,7 +59,8 @@ type fakeBackend struct {
 	isHolding  bool
 	isQueueing bool // Held requests wait for admission.
 	hasNoLease bool
-	blockedKey string // A read that starts with it is not local.
+	blockedKey string    // A read that starts with it is not local.
+	unblockAt  time.Time // If set, blockedKey is local from then on.
 	held       []submission
 }
 
@@ -95,7 +96,7 @@ func (b *fakeBackend) ReadLocal(slot topology.Slot, keys [][]byte, records []sto
 		}
 		records[index] = b.records[string(key)]
 	}
-	return testTime, !b.hasNoLease && (b.blockedKey == "" || string(keys[0]) != b.blockedKey)
+	return testTime, !b.hasNoLease && (b.blockedKey == "" || string(keys[0]) != b.blockedKey || !b.unblockAt.IsZero() && time.Now().After(b.unblockAt))
 }
 
 func (b *fakeBackend) Submit(request *command.Request, done func([]byte, bool)) {
