@@ -171,9 +171,11 @@ func (d *Dictionary) appendPlainValue(buffer, compressed []byte) ([]byte, error)
 		return nil, err
 	}
 	c.frame = append(c.frame, blocks...)
-	extended, err := c.DecodeAll(c.frame, slices.Grow(buffer, plainSize+decoderSlack))
-	if err == nil && len(extended) != len(buffer)+plainSize {
+	// zstd gets only the spare capacity, because it counts the length of its destination toward WithDecoderMaxMemory.
+	buffer = slices.Grow(buffer, plainSize+decoderSlack)
+	plain, err := c.DecodeAll(c.frame, buffer[len(buffer):])
+	if err == nil && len(plain) != plainSize {
 		err = wire.ErrMalformed
 	}
-	return extended, err
+	return append(buffer, plain...), err
 }

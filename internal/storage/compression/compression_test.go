@@ -56,6 +56,21 @@ func TestUnseenCardsShrinkToAThird(t *testing.T) {
 	require.Less(t, 3*storedBytes, plainBytes)
 }
 
+// The values of a multi-key read, and those of a frame of changes, share one buffer.
+func TestDecompressAppendsBeyondMaxValueSize(t *testing.T) {
+	set := Set{}.WithCurrent(getCardDictionary())
+	values := append(generateCards(0, 100, false), make([]byte, MaxValueSize))
+	var buffer []byte
+	for _, value := range values {
+		record := newCompressedRecord(set.GetCurrent().Compress(value))
+		var err error
+		buffer, err = set.Decompress(&record, buffer)
+		require.NoError(t, err)
+		require.Equal(t, value, record.Value)
+	}
+	require.Equal(t, slices.Concat(values...), buffer)
+}
+
 func TestOnlySuitableValuesAreCompressed(t *testing.T) {
 	for seed := range byte(200) {
 		require.False(t, IsCompressible(generateRandomBytes(seed, 2<<10)))

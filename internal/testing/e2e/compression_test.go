@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,6 +62,7 @@ func TestClientsCannotTellThatValuesAreCompressed(t *testing.T) {
 	require.EqualValues(t, len(key)+len(value), client.MemoryUsage(ctx, key).Val())
 	require.Equal(t, value[5:10], client.GetRange(ctx, key, 5, 9).Val())
 	require.Equal(t, value, client.EvalRO(ctx, "return redis.call('GET', KEYS[1])", []string{key}).Val())
+	require.Equal(t, slices.Repeat([]any{value}, 100), client.MGet(ctx, slices.Repeat([]string{key}, 100)...).Val())
 	require.ErrorContains(t, client.Get(ctx, keyvalue.DictionaryKey).Err(), "reserved")
 	require.ErrorContains(t, client.Del(ctx, keyvalue.DictionaryKey).Err(), "reserved")
 
