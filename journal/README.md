@@ -86,6 +86,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [The store with 150 million keys](store-at-full-size.md)
 - [Compression with trained dictionaries](compression.md)
 - [Copying all ranges to an empty node](large-copies.md)
+- [The rates of SCAN, copies and loads](bulk-rates.md)
 - [The change stream](change-stream.md)
 - [Backup, restore and import](backup.md)
 - [Ambiguous CSV](csv-import.md)

@@ -60,10 +60,17 @@ func TestChangesAfterCutDoNotCountTowardExportLimit(t *testing.T) {
 	require.ErrorContains(t, err, "over 10000 bytes were written")
 }
 
+func TestExportNamesDiskShortage(t *testing.T) {
+	_, err := scriptedNode{refusals: []Refusal{{Cause: DiskShortage}}}.connectClient(t).Export(t.Context(), "", func([]Record) error { return nil })
+	require.ErrorContains(t, err, "node a-0: the node is short of disk space")
+}
+
 // scriptedNode is a sole voter, whose snapshot has the time 30.
 type scriptedNode struct {
 	records []Record
 	changes []Change
+	// refusals accompany the records.
+	refusals []Refusal
 }
 
 func (n scriptedNode) connectClient(t *testing.T) *Client {
@@ -75,7 +82,7 @@ func (n scriptedNode) connectClient(t *testing.T) *Client {
 			_ = json.NewEncoder(writer).Encode(ClusterReply{Cluster: cluster, CanServe: true}) // The client may have left.
 			return
 		case SnapshotPath:
-			frames = []Frame{{Snapshots: []OpenedSnapshot{{Snapshot{Time: 30}, RangeCursor{Term: 1, Index: 1}}}}, {Records: n.records, IsSnapshotEnd: true}}
+			frames = []Frame{{Snapshots: []OpenedSnapshot{{Snapshot{Time: 30}, RangeCursor{Term: 1, Index: 1}}}}, {Records: n.records, Refusals: n.refusals, IsSnapshotEnd: true}}
 		}
 		_, err := io.Copy(io.Discard, request.Body)
 		assert.NoError(t, err)

@@ -80,7 +80,12 @@ func (s *Server) serveSnapshots(r *response) error {
 			snapshots = append(snapshots, opened)
 		}
 	}
-	err := r.sendFrame(&header, nil)
+	return s.sendSnapshots(r, &header, snapshots)
+}
+
+// sendSnapshots closes the cursors of snapshots.
+func (s *Server) sendSnapshots(r *response, header *changestream.Frame, snapshots []replica.Snapshot) error {
+	err := r.sendFrame(header, nil)
 	records, groupSize := make([]byte, 0, 2*snapshotFrameBytes), 1
 	if r.request.MergesSnapshots {
 		groupSize = max(len(snapshots), 1)
@@ -94,7 +99,7 @@ func (s *Server) serveSnapshots(r *response) error {
 		}
 	}
 	if errors.Is(err, errDiskReserve) && r.request.MergesSnapshots {
-		return r.sendFrame(&changestream.Frame{Refusals: []changestream.Refusal{{Range: r.request.Cursors[0].Range, Cause: changestream.DiskShortage}}}, nil)
+		return r.sendFrame(&changestream.Frame{Refusals: []changestream.Refusal{{Range: snapshots[0].Range, Cause: changestream.DiskShortage}}}, nil)
 	}
 	return err
 }

@@ -1,0 +1,77 @@
+# The rates of SCAN, copies and loads
+
+At 300 million keys, a `SCAN` would have taken ten hours, a node's copy half an hour, and an import 86 minutes. The targets without a WAN were 60,000 keys a second, 500 MB/s and 150,000 keys a second.
+
+All figures are from four CPUs of a virtual machine with a load average of 20 to 45, which the nodes and the client shared. The CPU time of one binary varied by a factor of two within the hour,
+so only the alternating runs can be compared.
+
+## SCAN
+
+The index has no keys, so `SCAN` reads each record. It did so one at a time, and now has 32 reads in flight. Keys a second from 1.5 million records of 2 KB, with a cold page cache and a Python client:
+
+| | Before | After |
+|---|---|---|
+| `COUNT 1000` | 11,400; 11,700; 12,200 | 61,400; 60,700; 55,800 |
+| `COUNT 100` | 9,200; 9,700; 12,000 | 38,600; 39,700; 40,800 |
+
+The node is then busy for nine tenths of a core, because one connection's scan runs on one. Reading only the start of a record was not built, since the checksum covers all of it.
+
+## A node's copy
+
+The first guess was the flow window, but that allows 1.2 GB/s. The source filled one chunk of 256 KiB in each task, so its reads stopped until the engine had run the task's completion.
+A quarter of its CPU time went to growing each chunk's buffer. A task now fills up to eight chunks in one buffer.
+
+MB/s of a copy of 3.1 GB in 64 ranges from one voter, whose files were evicted every second:
+
+| | Before | After | And with 48 reads in flight instead of 16 |
+|---|---|---|---|
+| Idle | 276; 198; 242 | 170; 288; 319 | 218; 302; 336 |
+| The source's CPU seconds | 13.7; 17.9; 15.8 | 15.8; 10.7; 10.3 | 13.8; 11.1; 10.0 |
+| With 10,000 writes and 1,000 checks a second | 103; 172; 165 | 180; 294; 148 | 207; 242; 128 |
+| The source's check p99, ms | 11.8; 8.7; 7.9 | 11.2; 9.2; 15.9 | 15.1; 13.7; 19.4 |
+
+The deeper queue cost the checks more than it gained, and was not kept.
+
+**One source misses 500 MB/s.** A range's records are scattered over all segments, so a copy is a sequence of small random reads. Half of the source's CPU time is now in their system calls, on one core.
+An empty node [uses every voter](large-copies.md), so its rate is the sum. Reading many ranges in the order of the segments, [as an export does](change-stream.md#an-export-under-peak-writes), would make the reads sequential.
+It was not built: no range would be complete before the end, and all would outlast the log and need a delta.
+
+## Import and restore
+
+Of the 100 µs that `import` spent on a JSON card record, 70 were in `encoding/json`, which validated each value twice. With `go-json-experiment/json`, and with the next batch parsed while one is sent,
+it takes 36 µs. A sole voter on the same CPUs then loaded 30,200 keys a second instead of 15,900 (one run each, before values were compressed).
+
+A node's profile is flat, so the cost of an entry was measured instead: 72 µs of user time for each `SET` through `valkey-cli --pipe`, and 20 for each key of an `MSET` of 30 (one run each).
+
+| Batch | Verdict |
+|---|---|
+| One request for several slots of a range | Not built. Order, deadlines and refusals are defined for a request's one slot. It is the only option that would help untagged keys in random order |
+| `MULTI` in the tools | Not built. Other clients would not gain, and each tool would have to split a rejected transaction |
+| The node combines consecutive writes of a slot in bulk mode | Chosen. It already combined and split the writes of a repeated key, and the tools already send in slot order |
+
+210,000 random values of 2 KB under 70,000 hash tags, into a sole voter:
+
+| | Before | With batches |
+|---|---|---|
+| Import: the node's µs per key | 137; 150; 125 | 115; 112; 121 |
+| Keys a second | 15,100; 13,800; 17,100 | 16,400; 16,500; 15,900 |
+| Restore: the node's µs per key | 130; 113; 108 | 94; 78; 77 |
+| Keys a second | 14,300; 16,900; 17,800 | 18,100; 22,800; 23,300 |
+
+A restore gains more, because a file of a backup has the keys of one range. The preload of `bench` already sends one `MSET` for a card, in no order of slots, and gains nothing.
+The test of the split found that `OOM` was not among its causes, so a delete failed with the new key beside it.
+
+**150,000 keys a second is not shown.** The node's two engines were busy for 50 to 90% of the time, and admission kept the rate there. They take a third of its CPU time, so the rate grows with the shards and nodes.
+At the quieter figures, 60 µs in the node and 36 in the command, that rate needs 15 CPUs. Compression of card records adds three fifths to the node's part.
+
+## Work that grows with the store
+
+The timeouts of the node and the data tools, and the loops of cursors, repairs, expiry, digests and `SCAN`, were read. [An earlier list](store-at-full-size.md#work-that-still-grows-with-the-store) has those that remain. These were changed:
+
+| Work | Problem | Change |
+|---|---|---|
+| A cursor's first read | It sorted all locations of the range, while a reader's timeout ran. A write could have to grow that slice | A counting sort by segment, and a slice for each page |
+| Opening the snapshots of an export | One wait for the engine for each range, during which the changes to keep in memory grow | 16 at a time |
+| The search for expired keys | It read a whole index page for one due key. With 8 million keys that expire within an hour, one second's search took 21 to 22 ms | A bound for each sixteenth of a page: 8 to 11 ms, for 64 bytes a page |
+
+The search still loads one bound for each page, and `DBSIZE` repeats it for each range with a due key. Nodes that start together also start their digests together, so a holder can keep up to 32 cursors open until it has read them all.
