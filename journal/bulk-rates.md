@@ -14,7 +14,8 @@ The index has no keys, so `SCAN` reads each record. It did so one at a time, and
 | `COUNT 1000` | 11,400; 11,700; 12,200 | 61,400; 60,700; 55,800 |
 | `COUNT 100` | 9,200; 9,700; 12,000 | 38,600; 39,700; 40,800 |
 
-The node is then busy for nine tenths of a core, because one connection's scan runs on one. Reading only the start of a record was not built, since the checksum covers all of it.
+At a load average of 45, and with an eviction each second, `scripts/bulk/measure-disk.sh` gave 4,300, 5,700 and 6,300 before, and 30,300, 51,700 and 28,000 after.
+The node is busy for nine tenths of a core, because one connection's scan runs on one. Reading only the start of a record was not built, since the checksum covers all of it.
 
 ## A node's copy
 
@@ -30,7 +31,7 @@ MB/s of a copy of 3.1 GB in 64 ranges from one voter, whose files were evicted e
 | With 10,000 writes and 1,000 checks a second | 103; 172; 165 | 180; 294; 148 | 207; 242; 128 |
 | The source's check p99, ms | 11.8; 8.7; 7.9 | 11.2; 9.2; 15.9 | 15.1; 13.7; 19.4 |
 
-The deeper queue cost the checks more than it gained, and was not kept.
+The script gave 117, 176 and 151 MB/s before, and 138, 251 and 165 after. The deeper queue cost the checks more than it gained, and was not kept.
 
 **One source misses 500 MB/s.** A range's records are scattered over all segments, so a copy is a sequence of small random reads. Half of the source's CPU time is now in their system calls, on one core.
 An empty node [uses every voter](large-copies.md), so its rate is the sum. Reading many ranges in the order of the segments, [as an export does](change-stream.md#an-export-under-peak-writes), would make the reads sequential.
