@@ -49,7 +49,7 @@ func (s *server) newPrefixSearchRoute(scanner *keyscan.Scanner) admin.Route {
 			search.Position = uint64(search.Start) << storage.ScanPositionBitCount
 		}
 		for deadline := time.Now().Add(prefixSearchDuration); !search.IsDone && time.Now().Before(deadline); {
-			keys, next, err := scanner.ScanKeys(ctx, search.Position, search.End, keyscan.MaxPageSize)
+			keys, next, err := scanner.ScanStoredKeys(ctx, search.Position, search.End)
 			if err != nil {
 				return search, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
 			}

@@ -24,7 +24,7 @@ const (
 )
 
 // ErrPrefixHasKeys refuses a keyspace that would hide keys of the global one.
-var ErrPrefixHasKeys = errors.New("the prefix has keys; export and delete them, and import them after the keyspace is created")
+var ErrPrefixHasKeys = errors.New("the prefix has keys; export and delete them, and import them after the keyspace is created (expired keys count until the cluster has deleted them)")
 
 // PrefixSearch is the state of a search of the ranges from Start to End, exclusive, for a key with Prefix. It includes every
 // write that was proposed before its first request.

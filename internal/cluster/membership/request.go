@@ -123,7 +123,7 @@ func NewAbort() Request {
 			return nil, errors.New("the nodes have the change, which cannot be undone; finish it with leasekv node resume")
 		}
 		if change.Step == topology.StepRemove {
-			return nil, errors.New("the change has removed its nodes, whose IDs cannot return; finish it with leasekv node resume")
+			return nil, errors.New("the change is at its last step, which removes nodes and sites and cannot be undone; finish it with leasekv node resume")
 		}
 		required := record.Cluster.ListGainingNodes(change.Origin)
 		if index := slices.IndexFunc(required, func(id topology.NodeID) bool { return statuses[id] == nil }); index >= 0 {

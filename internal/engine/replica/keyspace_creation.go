@@ -67,8 +67,9 @@ func (e *Engine) hasForeignKey(request *command.Request) bool {
 }
 
 // refuseForeignKeys replaces the outcome at the leader, so that no such write follows an entry that was proposed after the reservation.
+// The deletion of expired keys creates none, and also has the range's other keys, so it proceeds.
 func (e *Engine) refuseForeignKeys(request *command.Request, outcome *command.Outcome, when *rangelog.Schedule) {
-	if e.hasForeignKey(request) {
+	if e.hasForeignKey(request) && !request.IsExpiry() {
 		*outcome, *when = command.Outcome{Reply: replyKeyspaceChanged}, rangelog.Schedule{}
 	}
 }

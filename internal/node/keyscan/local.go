@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// MaxPageSize keeps a page of the largest keys within the size limit of the admin port.
-	MaxPageSize = 500
+	// maxPageSize keeps a page of the largest keys within the size limit of the admin port.
+	maxPageSize = 500
 	// maxScannedKeyCount ends a page among expired keys.
 	maxScannedKeyCount  = 4096
 	barrierPollInterval = time.Millisecond
@@ -151,7 +151,7 @@ func (s *Scanner) countUnexpiredKeys(ctx context.Context, rangeID topology.Range
 
 // scanLocalKeys continues through adjacent ranges until the page is full or a range is not readable here.
 func (s *Scanner) scanLocalKeys(ctx context.Context, request scanRequest) (scanPage, error) {
-	page, limit := scanPage{Next: request.Position}, min(request.Limit, MaxPageSize)
+	page, limit := scanPage{Next: request.Position}, min(request.Limit, maxPageSize)
 	reader := copyReader{Scanner: s, end: request.End}
 	for scannedCount := 0; len(page.Keys) < limit && scannedCount < maxScannedKeyCount && getRange(page.Next) < request.End; {
 		rangeID := getRange(page.Next)
@@ -166,7 +166,7 @@ func (s *Scanner) scanLocalKeys(ctx context.Context, request scanRequest) (scanP
 				return err
 			}
 			keys, position, err = s.Store.ScanKeys(rangeID, page.Next%(1<<storage.ScanPositionBitCount), limit-len(page.Keys))
-			if scannedCount += len(keys); err == nil && hasExpiredKey {
+			if scannedCount += len(keys); err == nil && hasExpiredKey && !request.IncludesExpired {
 				keys, err = s.removeExpiredKeys(rangeID, keys, passed)
 			}
 			return err

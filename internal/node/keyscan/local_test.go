@@ -163,3 +163,29 @@ func TestKeyScanReadKeepsKeyThatIsOverwrittenAfterItsBarrier(t *testing.T) {
 		})
 	}
 }
+
+// A keyspace must not be added over such a record, whose later deletion would appear in the global change stream.
+func TestScanOfStoredKeysListsExpiredKeyUntilItsDeletion(t *testing.T) {
+	n := startSteppedNode(t, time.Millisecond)
+	n.onKeyRead = func() {}
+	listKeys := func(includesExpired bool) [][]byte {
+		page, err := n.keys.scanLocalKeys(t.Context(), scanRequest{End: 1, Limit: 10, IncludesExpired: includesExpired})
+		require.NoError(t, err)
+		return page.Keys
+	}
+	n.runUntil(steppedExpiration + 3*time.Millisecond)
+	require.Empty(t, listKeys(false))
+	require.Equal(t, [][]byte{[]byte("token")}, listKeys(true))
+	n.runUntil(steppedExpiration + 2*time.Second)
+	require.Empty(t, listKeys(true))
+}
+
+// The key shares its deletion with the range's other expired keys, so a refusal would keep those too.
+func TestExpiredKeyIsDeletedWhileItsPrefixIsReserved(t *testing.T) {
+	n := startSteppedNode(t, time.Millisecond)
+	reserved, err := n.cluster.ReservePrefix(topology.Keyspace{Name: "tokens", Prefix: "token", Sites: []string{"a"}}, "reservation")
+	require.NoError(t, err)
+	n.engine.SetCluster(reserved.StampAfter(n.cluster, time.Unix(0, int64(steppedWallOrigin))))
+	n.runUntil(steppedExpiration + 2*time.Second)
+	require.Zero(t, n.Store.CountKeys(0))
+}

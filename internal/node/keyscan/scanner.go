@@ -49,6 +49,8 @@ type scanRequest struct {
 	Position uint64           `json:"position"`
 	End      topology.RangeID `json:"end"`
 	Limit    int              `json:"limit"`
+	// IncludesExpired also lists the expired keys that are not yet deleted.
+	IncludesExpired bool `json:"includes_expired,omitempty"`
 }
 
 type scanPage struct {
@@ -115,13 +117,22 @@ func sumGroups(intervals []resp.RangeInterval, listNodes func(topology.RangeID) 
 
 // ScanKeys implements resp.KeyScanner. Positions are hashes of keys, so a position is valid at every node.
 func (s *Scanner) ScanKeys(ctx context.Context, position uint64, end topology.RangeID, limit int) ([][]byte, uint64, error) {
+	return s.fetchPage(ctx, scanRequest{Position: position, End: end, Limit: limit})
+}
+
+// ScanStoredKeys is ScanKeys with the largest page, and with the expired keys that are not yet deleted.
+func (s *Scanner) ScanStoredKeys(ctx context.Context, position uint64, end topology.RangeID) ([][]byte, uint64, error) {
+	return s.fetchPage(ctx, scanRequest{Position: position, End: end, Limit: maxPageSize, IncludesExpired: true})
+}
+
+func (s *Scanner) fetchPage(ctx context.Context, request scanRequest) ([][]byte, uint64, error) {
 	if ctx.Err() != nil {
 		return nil, 0, ctx.Err()
 	}
-	cluster, request := s.Node.GetCluster(), scanRequest{Position: position, End: end, Limit: limit}
-	page, err := callHolder(ctx, s, cluster, s.listHolders(cluster, getRange(position)), ScanPath, request, s.scanLocalKeys)
+	cluster, rangeID := s.Node.GetCluster(), getRange(request.Position)
+	page, err := callHolder(ctx, s, cluster, s.listHolders(cluster, rangeID), ScanPath, request, s.scanLocalKeys)
 	if err != nil && ctx.Err() == nil {
-		page, err = callHolder(ctx, s, cluster, cluster.GetVoters(getRange(position)), ScanPath, request, s.scanLocalKeys)
+		page, err = callHolder(ctx, s, cluster, cluster.GetVoters(rangeID), ScanPath, request, s.scanLocalKeys)
 	}
 	return page.Keys, page.Next, err
 }

@@ -145,6 +145,9 @@ func NewExpiryRequest(keys ...[]byte) *Request {
 	return &Request{Slot: topology.HashSlot(keys[0]), Keys: keys, encoded: encodeRequest(2, kindExpiry, watches, nil), protocol: 2, kind: kindExpiry}
 }
 
+// IsExpiry reports whether the request is one of NewExpiryRequest.
+func (r *Request) IsExpiry() bool { return r.kind == kindExpiry }
+
 // Append appends the encoding of the request. The encoding is not self-delimiting.
 func (r *Request) Append(buffer []byte) []byte { return append(buffer, r.encoded...) }
 
