@@ -21,15 +21,30 @@ const (
 type bulkLimiter struct {
 	rate             float64
 	slowGrowthEndsAt clock.Instant
+	wasCongested     bool // At the end of the last round.
+	// previous is the state from before the first decrease of a congestion, until the next round ends.
+	previous *bulkLimiter
+}
+
+// undoSpuriousDecrease applies if the congestion has ended before the decrease could have an effect. A stall caused it.
+func (l *bulkLimiter) undoSpuriousDecrease(feedback Feedback) {
+	if l.previous != nil && feedback.Congestion == NoCongestion {
+		*l = *l.previous
+	}
 }
 
 func (l *bulkLimiter) getRate() float64 { return cmp.Or(l.rate, minRate) }
 
 func (l *bulkLimiter) finishRound(now clock.Instant, feedback Feedback, usage *[ClassCount]usageMeter) {
-	bulk := &usage[BulkClass]
-	if bulk.getPeak() > 0 && (feedback.Congestion > NoCongestion || feedback.areReadsDelayed()) {
-		factor, floor := decreaseFactor, min(l.getRate(), minRate)
-		if feedback.Congestion >= MildCongestion {
+	bulk, isFirstDecrease := &usage[BulkClass], !l.wasCongested
+	l.previous, l.wasCongested = nil, feedback.Congestion > NoCongestion
+	if bulk.getPeak() > 0 && (l.wasCongested || feedback.areReadsDelayed()) {
+		if l.wasCongested && isFirstDecrease {
+			l.previous = &bulkLimiter{rate: l.rate, slowGrowthEndsAt: l.slowGrowthEndsAt}
+		}
+		// Only a shortage of capacity keeps the rate below minRate. Late timers of mostly idle CPUs are none.
+		factor, floor := decreaseFactor, min(l.getRate()*(1+minGrowth), minRate)
+		if feedback.Congestion >= MildCongestion && (feedback.HasTransitQueue || feedback.Utilization > busyUtilization) {
 			factor, floor = decreaseFactor*decreaseFactor, minBulkRate
 		} else if feedback.Congestion == NoCongestion && l.getRate() < usage[OrdinaryClass].getLast() {
 			factor = 1 / decreaseFactor // Ordinary writes are the main cause of the reads' delay.

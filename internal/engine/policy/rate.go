@@ -125,6 +125,7 @@ func (c *rateController) updateRates(now clock.Instant, feedback Feedback, hasQu
 		c.roundStartedAt = now
 		c.finishRound(elapsed, feedback, hasQueue)
 	}
+	c.bulk.undoSpuriousDecrease(feedback)
 	c.updateMargin(now, feedback, hasQueue)
 	if feedback.Congestion < MildCongestion {
 		c.undoSpuriousDecrease()

@@ -21,18 +21,29 @@ type Transit struct {
 	recentDelay, usualDelay time.Duration
 	baseDelay               RoundTrip // The lowest usualDelay of the last seconds.
 	batchCount              int
-	lastProposedAt          int64
-	lastSampleAt            clock.Instant
+	// previousRecentDelay and previousUsualDelay are from before the last batch.
+	previousRecentDelay, previousUsualDelay time.Duration
+	lastArrivedAt                           int64
+	lastProposedAt                          int64
+	lastSampleAt                            clock.Instant
 }
 
 // AddSample records the proposal and the arrival of an entry, in Unix nanoseconds. A constant clock offset cancels out.
 func (t *Transit) AddSample(now clock.Instant, proposedAt, arrivedAt int64) {
 	// Only the first entry of a batch counts. Those of other ranges may have waited for a commit, which is no queue.
 	t.lastSampleAt = now
-	if interval := time.Duration(proposedAt - t.lastProposedAt); interval < minBatchInterval && interval > -maxReordering {
+	interval := time.Duration(proposedAt - t.lastProposedAt)
+	if interval < minBatchInterval && interval > -maxReordering {
 		return
 	}
-	t.batchCount, t.lastProposedAt = t.batchCount+1, proposedAt
+	// Batches that arrive much faster than they were proposed have waited for a pause of a node, and fewer writes would not shorten
+	// that. Each replaces its predecessor, so only the delay that remains at the end of such a burst counts.
+	if t.batchCount > 0 && time.Duration(arrivedAt-t.lastArrivedAt) < interval/2 {
+		t.recentDelay, t.usualDelay = t.previousRecentDelay, t.previousUsualDelay
+	} else {
+		t.batchCount, t.previousRecentDelay, t.previousUsualDelay = t.batchCount+1, t.recentDelay, t.usualDelay
+	}
+	t.lastProposedAt, t.lastArrivedAt = proposedAt, arrivedAt
 	delay := time.Duration(arrivedAt - proposedAt)
 	t.recentDelay += (delay - t.recentDelay) / time.Duration(min(t.batchCount, recentBatchCount))
 	t.usualDelay += (delay - t.usualDelay) / time.Duration(min(t.batchCount, usualBatchCount))

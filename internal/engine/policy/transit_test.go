@@ -28,3 +28,23 @@ func TestTransitIgnoresBatchingAndReportsQueue(t *testing.T) {
 	require.Greater(t, transit.GetQueueDelay(now), 60*time.Millisecond)
 	require.Zero(t, transit.GetQueueDelay(now.Add(time.Second)))
 }
+
+func TestTransitIgnoresPause(t *testing.T) {
+	const batchInterval, pathDelay = 48 * time.Millisecond, 100 * time.Millisecond
+	var transit Transit
+	proposedAt := clock.Instant(time.Hour)
+	addBatch := func(resumedAt clock.Instant) time.Duration {
+		proposedAt = proposedAt.Add(batchInterval)
+		arrivedAt := max(proposedAt.Add(pathDelay), resumedAt)
+		transit.AddSample(arrivedAt, int64(proposedAt), int64(arrivedAt))
+		return transit.GetQueueDelay(arrivedAt)
+	}
+	for range 100 {
+		addBatch(0)
+	}
+	resumedAt := proposedAt.Add(pathDelay + 260*time.Millisecond)
+	for range 4 {
+		addBatch(resumedAt)
+	}
+	require.Less(t, addBatch(resumedAt), 10*time.Millisecond, "after the last batch that has waited")
+}

@@ -127,3 +127,46 @@ func TestBusyMinorityOfSitesSlowsNoOrdinaryWrite(t *testing.T) {
 		r.assertUnaffected(t, 8*time.Second, writes)
 	})
 }
+
+// TestStolenCPUTimeStopsNoBulkLoad pauses mostly idle nodes for 20 to 250 ms at a time, as a busy hypervisor does.
+func TestStolenCPUTimeStopsNoBulkLoad(t *testing.T) {
+	t.Parallel()
+	const seconds, bulkRate = 10, 5000
+	allIndexes := []int{0, 1, 2, 3, 4, 5, 6, 7}
+	for name, c := range map[string]struct {
+		indexes                       []int
+		meanInterval, schedulingDelay time.Duration
+		minBulkPercent                int
+	}{
+		"a third often": {[]int{2, 5, 7}, 200 * time.Millisecond, 0, 75},
+		"all rarely":    {allIndexes, 1500 * time.Millisecond, 0, 60},
+		"all often":     {allIndexes, 500 * time.Millisecond, 0, 45},
+		"late timers":   {allIndexes, 1500 * time.Millisecond, 3 * time.Millisecond, 30},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runOnTopology(t, "world8", func(s *simulation) {
+				for _, n := range s.nodes {
+					n.cpuCosts = cpuCosts{perCall: 40 * time.Microsecond, perKiB: 12 * time.Microsecond}
+				}
+				for _, index := range c.indexes {
+					n := s.nodes[index]
+					n.schedulingDelay = c.schedulingDelay
+					for start := s.drawDuration(0, c.meanInterval); start < 2*seconds*time.Second; {
+						duration := s.drawDuration(20*time.Millisecond, 250*time.Millisecond)
+						s.schedule(start, func() { s.pauseProcess(n.process, duration) })
+						start += duration + s.drawDuration(time.Millisecond, 2*c.meanInterval)
+					}
+				}
+				origins := []*node{s.nodes[1], s.nodes[6]}
+				writes, bulk := startOpenLoad(s, origins, 1000, 2048), startOpenLoad(s, origins, bulkRate, 2048)
+				bulk.priority = command.LowPriority
+				s.runFor(seconds * time.Second)
+				measureLoads(s, seconds*time.Second, writes, bulk)
+				t.Logf("%s: writes %v, bulk %v", name, writes, bulk)
+				assert.Zero(t, writes.failureCount)
+				assert.Greater(t, bulk.successCount, seconds*bulkRate*c.minBulkPercent/100)
+			})
+		})
+	}
+}
