@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/leasekv/leasekv/internal/core/lease"
@@ -18,6 +17,8 @@ type leaderCompression struct {
 	// dictionaries are those at the end of the Raft log, once isLoaded is set.
 	dictionaries        compression.Set
 	isLoaded, isLoading bool
+	// isDisabled is set if the record of dictionaryKey is not a Set. Before cluster version 9, a client could write that key.
+	isDisabled bool
 	// lastUseIndexes has the last entry of the term that may use or add each dictionary.
 	lastUseIndexes map[compression.DictionaryID]uint64
 	trial          compression.Trial
@@ -57,8 +58,8 @@ func (v *voter) loadDictionaries() (isLoaded bool) {
 		}
 		set, err := e.compression.registry.DecodeSet(latest.Value)
 		if err != nil {
-			e.options.Host.Fail(fmt.Errorf("decode the dictionaries of range %d at index %d: %w", r.id, latest.Version, err))
-			return
+			l.compression.isDisabled = true
+			e.logger.Warn("a range's values are not compressed, because the key of its dictionaries has another value", "range", r.id, "index", latest.Version, "error", err)
 		}
 		l.compression.dictionaries, l.compression.isLoaded, l.compression.lastUseIndexes = set, true, map[compression.DictionaryID]uint64{}
 		if e.compression.candidate == nil {

@@ -143,7 +143,7 @@ func (v *voter) compressWrites(p *proposal, writes []storage.Write, entryIndex u
 			continue
 		}
 		e.sampleValue(write.Key, plain)
-		if !v.loadDictionaries() {
+		if !v.loadDictionaries() || state.isDisabled {
 			continue
 		}
 		current := state.dictionaries.GetCurrent()
