@@ -55,12 +55,18 @@ The cost: if every copy of this record is damaged, all compressed values of the 
 The daily digest already reads each range at a known index, so it also lists the dictionaries in use. Reference counts would need the old value at each blind write.
 An unused dictionary is first marked, and deleted 24 hours later, because the change history may still have its values.
 
+That rule missed the history of a range that has moved: its former holder has deleted the record. The dictionary was still cached in most tests, but after a restart `changes` failed with a gap.
+Before a range is cleared, the history now writes its dictionaries to files of their own. Plain values in the history would cost a decompression for each write at each retaining node, and three times the space.
+
 ## Where values are compressed
 
 At the leader. Compression at the origin would also shrink one of the 40 WAN copies, but the leader would have to verify the dictionary against its log, and decompress for `ONCE` and each comparison.
 Arguments are compressed outside the engine while the proposal waits. The engine itself compresses computed values and urgent writes, up to 128 KiB for an entry.
 The workers first waited for their completion at the clients' priority, as reads do. A busy engine would have limited each to one batch a turn, so they no longer wait.
 A range's trial of a dictionary also runs in the engine. With 1,024 ranges at one leader it took 30% of the node's CPU in the first ten seconds of an import, so it now compresses every fourth value.
+
+**A failure.** Values were decompressed onto the end of a read's buffer, and zstd counts that buffer's length toward its memory limit of 64 KiB. No test read more at once, and an `MGET` of over 64 KiB stopped the node.
+A comparison of random commands with Valkey found it in seconds.
 
 ## Results
 

@@ -20,6 +20,7 @@ import (
 	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/base/wire"
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/compression"
 )
 
 const (
@@ -55,11 +56,15 @@ type Archive struct {
 	isUndecided bool
 	hasCapacity bool
 	writeErr    error // The last since Maintain.
+
+	// dictionaryMutex is held during the writes of their files.
+	dictionaryMutex sync.Mutex
+	dictionaries    map[compression.DictionaryID]dictionaryFile
 }
 
 // OpenArchive loads the list of files at path, which need not exist. Files that have another checksumSeed count as damaged.
 func OpenArchive(path string, checksumSeed uint64, logger *slog.Logger) (*Archive, error) {
-	a := &Archive{path: path, checksumSeed: checksumSeed, logger: logger, hasCapacity: true}
+	a := &Archive{path: path, checksumSeed: checksumSeed, logger: logger, hasCapacity: true, dictionaries: map[compression.DictionaryID]dictionaryFile{}}
 	entries, err := os.ReadDir(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -70,10 +75,13 @@ func OpenArchive(path string, checksumSeed uint64, logger *slog.Logger) (*Archiv
 			return nil, err
 		}
 		file := blockFile{size: information.Size(), modifiedAt: information.ModTime()}
+		var dictionaryID compression.DictionaryID
 		if entry.Name() == deadlineName {
 			a.retainUntil, a.isActive = file.modifiedAt, true
 		} else if _, err := fmt.Sscanf(entry.Name(), blockNameFormat, &file.offset, &file.time); err == nil {
 			a.files, a.writtenOffset = append(a.files, file), file.offset+file.size+1
+		} else if _, err := fmt.Sscanf(entry.Name(), dictionaryNameFormat, &dictionaryID); err == nil {
+			a.loadDictionary(dictionaryID, file.modifiedAt)
 		}
 	}
 	a.flushedOffset = a.writtenOffset
@@ -196,9 +204,10 @@ func (a *Archive) Maintain(now time.Time, maxBytes, spareBytes int64) error {
 			completed, a.flushedOffset = append(completed, a.files[index]), a.files[index+1].offset
 		}
 	}
-	err := a.writeErr
+	err, isActive := a.writeErr, a.isActive
 	a.writeErr = nil
 	a.mutex.Unlock()
+	err = cmp.Or(a.deleteExpiredDictionaries(now, isActive), err)
 	for _, file := range deleted {
 		err = cmp.Or(os.RemoveAll(a.getBlockPath(file.blockStart)), err)
 	}

@@ -61,15 +61,35 @@ func (r *replica) decompressRecord(getRecord recordGetter, v *lease.View, visibl
 	return set.Decompress(record, buffer)
 }
 
+// archiveDictionaries runs on StateQueue before updates. It gives the change history the dictionaries of each range that they clear.
+func (e *Engine) archiveDictionaries(updates []storage.Update) {
+	for index := range updates {
+		update := &updates[index]
+		if !update.Clear || !e.options.Changes.IsArchiving() {
+			continue
+		}
+		if stored, _, err := e.options.Store.TryGet(update.Range, dictionaryKey, nil); err == nil {
+			set, _ := e.compression.registry.DecodeSet(stored.Value) // An error only leaves a gap in the history.
+			e.options.Changes.RetainDictionaries(set)
+		}
+		if r := e.replicas[update.Range].Load(); r != nil && r.dictionaries.Load() != nil { // An earlier one of updates may add a dictionary.
+			e.options.Changes.RetainDictionaries(*r.dictionaries.Load())
+		}
+	}
+}
+
 // DecompressRecord is Set.Decompress for a record that has been visible in the range. It returns compression.ErrUnknownDictionary if
-// the range has since deleted the dictionary. It may wait for the disk, and is safe for concurrent use.
+// the range has since deleted the dictionary. It may wait for the disk or a repair, and is safe for concurrent use.
 func (e *Engine) DecompressRecord(rangeID topology.RangeID, record *storage.Record, buffer []byte) ([]byte, error) {
+	if archived := e.options.Changes.FindDictionary(compression.GetDictionaryID(record.Value)); archived != nil {
+		return compression.Set{{Dictionary: archived}}.Decompress(record, buffer)
+	}
 	r := e.replicas[rangeID].Load()
 	if r == nil {
 		return buffer, compression.ErrUnknownDictionary
 	}
 	v := r.view.Load()
-	return r.decompressRecord(storage.Store.TryGet, v, v.VisibleIndex, record, buffer)
+	return r.decompressRecord(storage.Store.Get, v, v.VisibleIndex, record, buffer)
 }
 
 // DecompressRecord is Engine.DecompressRecord for any range.

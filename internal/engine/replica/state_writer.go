@@ -86,6 +86,7 @@ func (e *Engine) runAfterUpdates(work func() error, done func()) {
 	e.options.DiskLedger.AddUnstoredBytes(batchBytes)
 	e.run(StateQueue, func() error {
 		e.options.Changes.Append(changes, e.ReadWallTime) // First, so that a killed process leaves no gap.
+		e.archiveDictionaries(updates)
 		if err := e.applyBatch(updates, batchNumber); err != nil {
 			return fmt.Errorf("apply %d updates to the store: %w", len(updates), err)
 		}

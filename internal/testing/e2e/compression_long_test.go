@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -29,7 +30,7 @@ func damageDictionaries(t *testing.T, node devcluster.Node) (damagedCount int) {
 		offset := -len(keyvalue.DictionaryKey)
 		for _, part := range slices.Collect(bytes.SplitSeq(content, []byte(keyvalue.DictionaryKey))) {
 			if offset += len(keyvalue.DictionaryKey); offset > 0 {
-				_, err = file.WriteAt([]byte{^part[1000]}, int64(offset+1000))
+				_, err = file.WriteAt([]byte{part[1000] + 1}, int64(offset+1000))
 				require.NoError(t, err)
 				damagedCount++
 			}
@@ -69,10 +70,46 @@ func TestDictionariesSurviveLostAndDamagedDisks(t *testing.T) {
 	requireCards(lost.Name)
 
 	holder := cluster.Nodes[3]
-	require.NoError(t, errors.Join(cluster.StopNode(ctx, holder.Name), cluster.StartNode(ctx, holder.Name))) // The restart empties its caches.
-	waitUntil(t, func() error { return cluster.WaitUntilReady(ctx) })
-	require.GreaterOrEqual(t, damageDictionaries(t, holder), 4)
+	damageHolder := func() {
+		require.NoError(t, errors.Join(cluster.StopNode(ctx, holder.Name), cluster.StartNode(ctx, holder.Name))) // The restart empties its caches.
+		waitUntil(t, func() error { return cluster.WaitUntilReady(ctx) })
+		require.GreaterOrEqual(t, damageDictionaries(t, holder), 4)
+	}
+	damageHolder()
 	requireCards(holder.Name)
 	waitUntil(t, func() error { return checkNodeLog(holder, "replaced a damaged record") })
 	requireExport(t, cluster, lines...)
+	damageHolder()
+	require.Equal(t, len(lines), strings.Count(runDataCommand(t, cluster, "export", "--site", "d"), `{"key":`))
+}
+
+// The former holder has the only history of the writes. It has deleted the ranges, and its restart has emptied its caches.
+func TestChangesOfCompressedValuesSurviveRangeMove(t *testing.T) {
+	t.Parallel()
+	cluster, cursorPath, ctx := startOneSite(t, false), filepath.Join(t.TempDir(), "cursor"), t.Context()
+	keys, values, lines := buildCardLines(2400)
+	importUntilCompressed(t, cluster, lines)
+	startChanges(t, cluster, "--cursor-file", cursorPath).stopProcess()
+	const changedKeyCount = 32
+	client := connectToNode(t, cluster, "a-0")
+	for _, value := range values[:2] {
+		for _, key := range keys[:changedKeyCount] {
+			require.NoError(t, client.Set(ctx, key, value, 0).Err())
+		}
+	}
+	runDataCommand(t, cluster, "node", "drain", "a-1")
+	require.NoError(t, errors.Join(cluster.StopNode(ctx, "a-1"), cluster.StartNode(ctx, "a-1")))
+	waitUntil(t, func() error { return cluster.WaitUntilReady(ctx) })
+
+	changes, valuesByKey := startChanges(t, cluster, "--cursor-file", cursorPath), map[string][]string{}
+	for range 2 * changedKeyCount {
+		require.True(t, changes.lines.Scan(), "the output has ended")
+		var change struct{ Key, Value string }
+		require.NoError(t, json.Unmarshal(changes.lines.Bytes(), &change))
+		valuesByKey[change.Key] = append(valuesByKey[change.Key], change.Value)
+	}
+	changes.stopProcess()
+	for _, key := range keys[:changedKeyCount] {
+		require.Equal(t, values[:2], valuesByKey[key], key)
+	}
 }
