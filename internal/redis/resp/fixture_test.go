@@ -42,6 +42,7 @@ type submission struct {
 // fakeBackend executes requests at once or, while isHolding is set, when the test completes them.
 type fakeBackend struct {
 	cluster         *topology.Cluster
+	laterCluster    atomic.Pointer[topology.Cluster] // If it is set, it replaces cluster.
 	slotMap         atomic.Pointer[SlotMap]
 	scannedKeyCount atomic.Int64
 	clockOffset     atomic.Int64 // Of Server.getTime, in nanoseconds.
@@ -126,7 +127,7 @@ func (b *fakeBackend) execute(s submission) {
 	s.done(outcome.Reply, s.request.IsReadOnly)
 }
 
-func (b *fakeBackend) GetCluster() *topology.Cluster { return b.cluster }
+func (b *fakeBackend) GetCluster() *topology.Cluster { return cmp.Or(b.laterCluster.Load(), b.cluster) }
 func (b *fakeBackend) IsReady() bool                 { return true }
 
 func (b *fakeBackend) GetSlotMap() *SlotMap { return b.slotMap.Load() }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
@@ -29,6 +30,8 @@ type transaction struct {
 // watchSet holds the keys watched since the last EXEC, DISCARD or UNWATCH.
 type watchSet struct {
 	watches []command.Watch
+	// keyspace is that of the first key before its version was read. Versions of two keyspaces are not comparable.
+	keyspace topology.KeyspaceID
 	// renewer has the same watches with their current versions.
 	renewer    *watchRenewer
 	memorySize int
@@ -114,7 +117,7 @@ func (c *connection) handleExec([][]byte) error {
 	switch {
 	case err != nil:
 		return err
-	case c.watchSet.hasFailed:
+	case c.watchSet.hasFailed || len(c.watchSet.watches) > 0 && c.server.locateKeyspace(c.watchSet.watches[0].Key) != c.watchSet.keyspace:
 		c.prepareWait()
 		time.Sleep(FailedWatchDelay - time.Since(c.socket.arrivals.GetArrivalTime()))
 		c.output = command.AppendNullArray(c.output, c.protocol)
@@ -170,6 +173,9 @@ func (c *connection) handleWatch(arguments [][]byte) error {
 	if err != nil {
 		c.watchSet.hasFailed = true
 		return err
+	}
+	if len(c.watchSet.watches) == 0 {
+		c.watchSet.keyspace = c.server.locateKeyspace(keys[0])
 	}
 	reply := c.evaluateLocally(request)
 	if reply != nil {
