@@ -33,4 +33,5 @@ etcd's Raft leaves a joint set only towards the new one, so an abort finishes th
 and the mutation `r7-shared-vote-counts-twice`.
 
 **A false alarm.** One further seed of `TestJointVoterSeeds` reported too few copies. Its range had shrunk to one voter, which was then swapped, and cleared its log once its removal was visible. Slow disks kept every store
-behind that removal, so the check still expected the entry at the old voter. The new voter had it in its durable log. The check now accepts a sole voter's successor.
+behind that removal, so the check still expected the entry at the old voter. The new voter had it in its durable log. The check now accepts a sole voter's successor,
+once that has also logged the removal. Without that condition it accepted any copy at a node that only the configuration had made the voter.

@@ -79,14 +79,24 @@ func (s *simulation) checkUsableCopies(rangeID topology.RangeID) {
 	if s.cluster.Version != 1 { // A majority of the previous voter set may be half of this one.
 		requiredCount = (len(applied.voters) + 1) / 2
 	}
-	// A sole voter clears its log once its removal is visible, which no store may show yet. Its successor must then have the entry.
+	// A sole voter clears its log once its removal is visible, which no store may show yet. Its successor must then have the entry and that removal.
 	if successors := s.cluster.GetVoters(rangeID); len(applied.voters) == 1 && len(successors) == 1 && len(usable) == 0 &&
-		s.canRebuildPosition(s.getNode(successors[0]), rangeID, applied.position) {
+		s.canRebuildPosition(s.getNode(successors[0]), rangeID, applied.position) && s.hasLoggedRemoval(s.getNode(successors[0]), rangeID, applied) {
 		return
 	}
 	if len(usable) < requiredCount {
 		s.failf("too-few-copies", "of the voters %v, only %v can rebuild %+v of range %d", applied.voters, usable, applied.position, rangeID)
 	}
+}
+
+// hasLoggedRemoval reports whether the node's Raft log has an entry after applied that removes the sole voter of applied.
+func (s *simulation) hasLoggedRemoval(n *node, rangeID topology.RangeID, applied appliedState) bool {
+	logs, err := n.disk.log.Clone().LoadRanges()
+	s.requireNoError(err)
+	return logs[rangeID] != nil && slices.ContainsFunc(logs[rangeID].Entries, func(stored storage.LogEntry) bool {
+		entry, err := rangelog.DecodeEntry(stored.Position, stored.Data)
+		return err == nil && applied.position.IsBefore(stored.Position) && entry.Kind == rangelog.VoterEntry && !slices.Contains(entry.Change.Voters, applied.voters[0])
+	})
 }
 
 func (s *simulation) hasCorruptKey(n *node, rangeID topology.RangeID) bool {

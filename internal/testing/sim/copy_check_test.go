@@ -162,3 +162,27 @@ func TestDiscardOfCorruptCopyBesideLaggingVoterIsNoViolation(t *testing.T) {
 		require.Equal(t, chooseValue(isCorrupt, "end-of-script", "too-few-copies"), result.Violation.Kind, result.Violation)
 	}
 }
+
+func TestSoleVoterMayDiscardItsCopyOnlyOnceItsSuccessorHasLoggedTheRemoval(t *testing.T) {
+	for _, isRemovalLogged := range []bool{false, true} {
+		chosen := getScenarioSettings(1, 1)
+		useShortCheckpoints(&chosen)
+		result := runScript(1, getTraceOutput(), chosen, func(s *simulation) {
+			s.waitUntilServing()
+			s.checkWrites()
+			s.runFor(5 * time.Second) // The Raft log is compacted.
+			for _, n := range s.nodes {
+				n.diskStalledUntil[replica.StateQueue] = time.Hour
+			}
+			if !isRemovalLogged {
+				s.isolateNode(2)
+			}
+			s.assignVoterRoles(2)
+			s.runFor(10 * time.Second)
+			require.Equal(t, []topology.NodeID{1}, s.appliedStates[0].voters)
+			s.clearCopy(s.getNode(1))
+			s.failf("end-of-script", "the discard was accepted")
+		})
+		require.Equal(t, chooseValue(isRemovalLogged, "end-of-script", "too-few-copies"), result.Violation.Kind, result.Violation)
+	}
+}
