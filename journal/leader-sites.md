@@ -69,7 +69,10 @@ An earlier run that shared its three CPUs with a compiler had 1,429, 2,221 and 1
 
 At 3,000 writes a second those CPUs were saturated: 27 to 36% of the writes failed when every voter led, and 35 to 46% with two leader sites. The peak on separate machines was not measured.
 
+On world40 at 600 writes a second, where a voter's CPU goes mostly to messages, the busiest voter used 0.47 to 0.51 cores with two leader sites and 0.52 to 0.53 without.
+It sent 13 to 16 MB/s instead of 13, and up to 20 with the best voters. [benchmarks.md](../docs/benchmarks.md#placement) has the latencies of those runs.
+
 ## Decision
 
-The default is the empty list. Two leader sites save 5% of a write's latency. They cost the busiest voter 18% more CPU and half as much traffic again, and that voter bounds both the write capacity and the worst site's check tail.
+The default is the empty list. Two leader sites save 5% of a write's latency. At a light load they are free. Where writes dominate, they cost the busiest voter 18% more CPU and half as much traffic again, and that voter bounds both the write capacity and the worst site's check tail.
 They also leave two fifths of the rate that leaders reserve for urgent writes. Finally, `init` knows no round trips when it is given hosts.

@@ -34,6 +34,15 @@ Real processes, 150 writes a second, on three CPUs of a busy virtual machine. Ea
 The lead follows the longest recent delay, so a machine that pauses its processes adds those pauses to every write. In the second runs the p99 of an `ECHO` was 3.6 to 5.4 ms, with up to 3% steal.
 The ordinary margins hide more of that than the small ones. The constant for real processes was not raised to fit this machine. world40 does not fit on three CPUs: its median was over 650 ms at 100 writes a second.
 
+The same model was then measured three times on an idle machine with 32 cores, with uniform keys. world40 had 600 writes a second.
+
+| Topology | Current | Leaders | One move | Best voters |
+|---|---|---|---|---|
+| atlantic10 | 414-418 / 532-541 | 369 / 446-455 | 328-332 / 385-389 | 319 / 377-381 |
+| eurasia9 | 319 / 401 | 295-299 / 344-348 | 287 / 340-348 | 254-258 / 311-315 |
+| world40 | 516 / 606 | 492-496 / 590-598 | Not run | 451 / 532 |
+| world40, predicted | 521 / 608 | 495 / 596 | 469 / 553 | 449 / 530 |
+
 ## Round trips
 
 Nodes measure round trips only to voters, which suffices to choose leaders but not voters. The options for the rest of the matrix were:
