@@ -174,14 +174,14 @@ func (r *reader) probeNodes(ctx context.Context) {
 		if node != nil {
 			r.goroutines.Go(func() {
 				if result := r.client.probeNode(ctx, node, request); result.err == nil {
-					r.postEvent(ctx, func() error { return r.receiveProbeResult(result) })
+					r.postEvent(ctx, func() error { return r.receiveProbeResult(ctx, result) })
 				}
 			})
 		}
 	}
 }
 
-func (r *reader) receiveProbeResult(result probeResult) error {
+func (r *reader) receiveProbeResult(ctx context.Context, result probeResult) error {
 	if id := result.reply.ClusterID; id != r.cursor.ClusterID {
 		return fmt.Errorf("%w: node %s has cluster ID %s, expected %s", ErrHistoryReplaced, result.node.Name, topology.FormatID(id), topology.FormatID(r.cursor.ClusterID))
 	}
@@ -189,6 +189,7 @@ func (r *reader) receiveProbeResult(result probeResult) error {
 		r.setCluster(result.reply.Cluster)
 		r.client.adoptCluster(result.reply.Cluster)
 		r.retainedAt = time.Time{}
+		r.probeNodes(ctx) // New holders must retain the history before the former ones stop receiving it.
 	}
 	if result.reply.CanServe && slices.EqualFunc(result.reply.KeyPatterns, r.client.initial.KeyPatterns, bytes.Equal) {
 		delete(r.failedNodes, result.node.ID)

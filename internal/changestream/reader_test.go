@@ -93,3 +93,12 @@ func TestReaderAsksFormerHolderOfItsSite(t *testing.T) {
 	request, _ = searchHistory(t, Gone, 0, false, added)
 	require.True(t, request.isSnapshot, "a recovery may have discarded the former holder's history")
 }
+
+// A reader numbers a keyspace's ranges from zero, and the site still holds the global ranges with those numbers.
+func TestSiteThatHasLeftTheKeyspaceIsNoHolder(t *testing.T) {
+	cluster, err := buildTwelveSites(t).WithKeyspaces([]topology.Keyspace{{Name: "region", Prefix: "r:", Sites: []string{"site-01"}}})
+	require.NoError(t, err)
+	routes := newRouter(cluster.SelectKeyspace(1), "site-00")
+	require.False(t, routes.isHolder(cluster.GetNode(1), 0))
+	require.True(t, routes.isHolder(cluster.GetNode(2), 0))
+}

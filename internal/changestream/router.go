@@ -68,8 +68,9 @@ func (r *router) selectNode(rangeID topology.RangeID, refused refusals, now time
 	return nil
 }
 
+// isHolder checks the site too, because rangeID counts from the keyspace's first range, and so names a global one.
 func (r *router) isHolder(node *topology.Node, rangeID topology.RangeID) bool {
-	return slices.Contains(r.cluster.GetHolders(node.Site, rangeID), node.ID)
+	return r.cluster.FindSite(node.Site) != nil && slices.Contains(r.cluster.GetHolders(node.Site, rangeID), node.ID)
 }
 
 func (r *router) selectUsableNode(ids []topology.NodeID, refused refusals, now time.Time) *topology.Node {
