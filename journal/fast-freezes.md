@@ -32,7 +32,7 @@ for 5,000, 100,000 and 100 million cards. A p99.9 of 5 ms allows 10 a second.
   A slow start of unscheduled writes would too, but would slow the first freezes on a quiet cluster, which are the ones that matter.
 - **A threshold of one read** would delay fewer checks, but a card is usually frozen just after a thief has used it. Ten reads in 30 s allow for that.
 - **A sample counts as at most four reads,** so that one sampled read at a busy node does not make a card hot. A limit of six changed no result at these rates.
-- **Polls.** A client that polls for its own freeze can make the key hot before the proposal reaches the leader. Heat that began after the command therefore does not count.
+- **Polls.** A client that polls for its own freeze can make the key hot before the proposal reaches the leader. A key that became hot after the command therefore counts as cold.
 - **A new leader** waits 5 s and not a minute, so it can miss a recent write. The reads decide whether anything waits, and those it learns again. Tracking at every voter would cost five times the memory and samples.
 
 ## What it costs

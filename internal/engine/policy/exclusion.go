@@ -49,11 +49,11 @@ const (
 	persistenceIntervalCount = 20
 	// latenessIntervalCount is shorter, because late acknowledgements delay the writes of every site.
 	latenessIntervalCount = 6
-	// The recovery time doubles, within these bounds, with each relapse that follows within relapseIntervalCount.
+	// The recovery time doubles, within these bounds, with each recurrence that follows within recurrenceIntervalCount.
 	minRecoveryIntervalCount, maxRecoveryIntervalCount = 40, 640
-	relapseIntervalCount                               = 600
-	// relapseWeight keeps a condition active while it holds for a fifth of the time. It becomes active only above a half.
-	relapseWeight = 4
+	recurrenceIntervalCount                            = 600
+	// recurrenceWeight keeps a condition active while it holds for a fifth of the time. It becomes active only above a half.
+	recurrenceWeight = 4
 )
 
 // conditionFilter adds hysteresis and an exponential backoff to a condition.
@@ -70,14 +70,14 @@ func (f *conditionFilter) addSample(now clock.Instant, interval time.Duration, i
 	case isTrue != f.isActive:
 		f.progress += interval
 	case f.isActive:
-		f.progress = max(f.progress-relapseWeight*interval, 0)
+		f.progress = max(f.progress-recurrenceWeight*interval, 0)
 	default:
 		f.progress = max(f.progress-interval, 0)
 	}
 	if f.isActive && f.progress >= f.recoveryTime {
 		f.isActive, f.progress, f.recoveredAt = false, 0, now
 	} else if !f.isActive && f.progress >= time.Duration(activationIntervalCount)*unit {
-		if now.Sub(f.recoveredAt) > relapseIntervalCount*unit {
+		if now.Sub(f.recoveredAt) > recurrenceIntervalCount*unit {
 			f.recoveryTime = 0
 		}
 		f.isActive, f.progress = true, 0

@@ -35,7 +35,7 @@ func TestIntermittentLagKeepsTheCurrentLevel(t *testing.T) {
 	}
 }
 
-func TestRecoveryTimeDoublesWithEachRelapse(t *testing.T) {
+func TestRecoveryTimeDoublesWithEachRecurrence(t *testing.T) {
 	var meter sampledMeter
 	for range 2 {
 		for _, expectedSeconds := range []int{2, 4, 8, 16, 32, 32} {

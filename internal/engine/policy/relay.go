@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// relapseFactor is the multiple of a suspension for which a relay must then be timely, or the next one doubles. So a
+	// recurrenceFactor is the multiple of a suspension for which a relay must then be timely, or the next one doubles. So a
 	// relay that is late now and then is suspended for at most a fifth of the time.
-	relapseFactor = 4
+	recurrenceFactor = 4
 	// maxSuspensionPeriods is the longest suspension, in lease periods.
 	maxSuspensionPeriods = 8
 	// detourWeight makes a detour of 35 ms outweigh three followers of the nearer voter.
@@ -26,7 +26,7 @@ type RelaySuspension struct {
 
 // SuspendRelay starts a suspension.
 func (s *RelaySuspension) SuspendRelay(now clock.Instant, timing Timing) {
-	if s.duration == 0 || now.Sub(s.endsAt) > relapseFactor*s.duration {
+	if s.duration == 0 || now.Sub(s.endsAt) > recurrenceFactor*s.duration {
 		s.duration = timing.Period / 4
 	} else {
 		s.duration = min(2*s.duration, maxSuspensionPeriods*timing.Period)

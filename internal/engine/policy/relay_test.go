@@ -9,7 +9,7 @@ import (
 	"github.com/leasekv/leasekv/internal/base/clock"
 )
 
-func TestRelaySuspensionDoublesOnlyAfterARelapse(t *testing.T) {
+func TestRelaySuspensionDoublesOnlyAfterARecurrence(t *testing.T) {
 	timing, now := Timing{Period: 2 * time.Second}, clock.Instant(time.Hour)
 	var suspension RelaySuspension
 	requireSuspension := func(expected time.Duration) {

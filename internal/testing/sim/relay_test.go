@@ -99,6 +99,18 @@ var relayScenarios = []scenario{
 		s.waitUntilRelayed()
 		s.requireFeedSenders(relayFollowerID, relayID)
 	}},
+	{"relay-restarts-behind-its-follower", 3, 1, addRelayedSite, func(s *simulation) {
+		s.waitUntilRelayed()
+		backup := s.backUpDisk(relayID)
+		s.crashNode(s.getNode(1)) // The backup then lacks a term.
+		s.repeatWrites(2, 2*s.leasePeriod)
+		s.startNode(s.getNode(1))
+		s.restoreDisk(relayID, backup)
+		s.requireSuccess(s.startWrite(relayFollowerID, 0))
+		s.readAfterWrite(s.startWrite(2, 0))
+		s.waitUntilRelayed()
+		s.requireFeedSenders(relayFollowerID, relayID)
+	}},
 	{"relay-forwards-new-terms-and-rosters", 3, 2, addRelayedSite, func(s *simulation) {
 		s.waitUntilRelayed()
 		s.crashNode(s.getNode(6))
