@@ -9,7 +9,7 @@ with headers and parity. At 40 sites with one copy, the busiest voter site sent 
 |---|---|
 | The first copy acts as a voter does: subscriptions, a retained log, snapshots | Not built. A non-voter drops an entry once it is stored, and only voters can verify a copy (R8) |
 | It forwards only uncommitted entries | Not built. Every new term and roster entry would send its range to a voter and back, at the time of a failover |
-| It forwards what arrives, retains nothing, and refuses a follower that is behind its store (**chosen**) | 1.14 to 1.40 copies on real processes, and 1.09 at most non-voter sites of the simulator's world40 |
+| It forwards what arrives, retains nothing, and refuses a follower that is behind its store (**chosen**) | 1.14 to 1.20 copies on real processes (up to 1.40 on a busy machine), and 1.09 at most non-voter sites of the simulator's world40 |
 
 A committed entry from a relay needs no watermark, so a relay with a history that restored voters lack could spread it. It therefore sends those only with a lease.
 At a voter site the first copy is the voter, and the second left it only because of the costs for followers and bytes. It now pays neither within a site.
@@ -53,6 +53,7 @@ With that bandwidth, write p99 was 870 to 960 ms with relays, and 610 to 750 wit
 and so drops lease datagrams, whereas the datagram streams slow down. A follower now leaves its relay when both feeds lag, but the p99 stayed at 870 ms in one run.
 
 `scripts/compare-relays.sh` stops the relay for 16% of the time. That machine's noise exceeded any effect: check p99 was 2.9 to 6.3 ms with relays, and 0.8 to 10.4 without.
+On an idle machine it was 1.0 to 1.4 with relays, and 1.0 to 2.5 without. With the voter 20 ms away, stops of 10 ms kept the relay suspended, so the site fetched 2.2 copies. At 100 ms they fit into the lead.
 
 ## Regions
 
@@ -67,6 +68,8 @@ In the simulator's world40, the busiest site sent 3.6 copies instead of 10.2 wit
 | Its feed is 400 ms late | 7 | 6 |
 | It crashes | 7 | 22 |
 | A voter stops | 48 | 45 |
+
+On real processes with one regional relay, check p99 was 0.9 to 1.0 ms while that relay was stopped 16% of the time. A relay short of CPU or bandwidth was not tried there.
 
 **`regional_relays` is off by default** although these pass. The simulator has no congestion control, and a follower's paths from the voters are almost idle until its relay stalls. They must then
 carry a share of the whole feed at once, for up to a dozen sites. No run on separate machines has shown that they do. Each node also renews up to a dozen more streams while it is idle.
