@@ -26,3 +26,12 @@ With 150 µs for each call instead of 40, the last two rows had collapsed to 2,7
 
 **Not fixed.** Late timers at most voters still count as general congestion above 25% utilization, and hold bulk writes at 500 units a second for each leader. A node cannot tell them from
 the competition of its neighbors for the same CPUs, which fewer writes do relieve. The machine's steal and idle times could.
+
+## Ordinary writes
+
+With late timers, two of three seeds also refused 13 to 16% of 1,000 ordinary writes a second. Overlapping pauses had delayed a commit by over 400 ms, so the leader assumed a slow link for 10 s, and gave its origins
+windows of one second of the delivered rate. A write stayed in its window for nearly that long, so the rate and the windows shrank together to the minimum. The windows are now twice as large while nothing waits at the leader
+and its commits are on time. No write failed in those seeds after that.
+
+Its unit test showed a second cause. The delivered bytes were converted to a cost as if they were one write, which omits the cost per write. The windows were thus half as large as intended for values of 2 KiB,
+and by calculation a twentieth for writes of 100 bytes. The conversion now uses the mean size.

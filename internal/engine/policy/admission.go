@@ -88,6 +88,7 @@ func (a *Admission[Write]) CanAdmitEarly(now clock.Instant, ticket *Ticket[Write
 // AdmitWrite charges a write of size bytes, and returns its offset for RecordCommit.
 func (a *Admission[Write]) AdmitWrite(now clock.Instant, class Class, size int) DeliveryOffset {
 	a.chargeCost(a.updateBucket(now, class), class, GetCost(size))
+	a.commits[class].recordWriteSize(size)
 	return a.commits[class].AddWrite(now, size)
 }
 
@@ -99,10 +100,16 @@ func (a *Admission[Write]) chargeCost(bucket *tokenBucket, class Class, cost Cos
 // getMaxQueuedCost returns the writes that can be expected to pass within MaxQueueDelay.
 func (a *Admission[Write]) getMaxQueuedCost() Cost {
 	cost := Cost(a.rates.getRate(OrdinaryClass) * MaxQueueDelay.Seconds())
-	if a.commits[OrdinaryClass].hasRecentQueue() {
-		return min(cost, GetCost(int(a.commits[OrdinaryClass].getSize(MaxQueueDelay))))
+	commits, delay := &a.commits[OrdinaryClass], MaxQueueDelay
+	if !commits.hasRecentQueue() {
+		return cost
 	}
-	return cost
+	// Without a queue, the origins' windows limit the delivery rate. A write occupies its window for up to a second even then,
+	// so a window of that rate alone would never grow again.
+	if a.Queue.GetCost(OrdinaryClass) == 0 && commits.getOldestAge(commits.updatedAt) < commits.getMaxDelay() {
+		delay *= 2
+	}
+	return min(cost, Cost(commits.getSize(delay)/max(commits.meanWriteSize, 1))*GetCost(int(commits.meanWriteSize)))
 }
 
 // GetOriginLimits divides the rates among the origins. It takes and sorts their demands, and counts in bulkOriginCount

@@ -20,6 +20,16 @@ type commitWindow struct {
 	DeliveryWindow
 	baseDelay   time.Duration // Of a commit without a queue.
 	queuedUntil clock.Instant
+	// meanWriteSize converts bytes to a Cost, most of which is per write unless the writes are large.
+	meanWriteSize float64
+}
+
+func (w *commitWindow) recordWriteSize(size int) {
+	const sampleCount = 64
+	if w.meanWriteSize == 0 {
+		w.meanWriteSize = float64(size)
+	}
+	w.meanWriteSize += (float64(size) - w.meanWriteSize) / sampleCount
 }
 
 func (w *commitWindow) getMaxDelay() time.Duration { return w.baseDelay + maxCommitQueueDelay }
