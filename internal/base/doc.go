@@ -2,6 +2,6 @@
 //
 //   - Time: clock (elapsed time, and wall time with an error bound), timer, retry.
 //   - Sockets: eventloop.
-//   - Memory: bufferpool, cpucache, heapfault.
+//   - Memory: bufferpool, cpucache, heapfault, cgroup (also CPU limits).
 //   - Encodings and files: wire, keyvalue, disk, textfile, revocation, logqueue.
 package base

@@ -4,16 +4,17 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
-
 	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/base/cgroup"
 	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/replica"
@@ -49,12 +50,16 @@ type capacityMonitor struct {
 	initialLogBases map[topology.RangeID]storage.LogBase
 }
 
-// readLimits lowers memory_limit to the limit of the process's cgroup.
+// readLimits lowers memory_limit and the default GOMAXPROCS to the limits of the process's cgroup.
 func (s *server) readLimits() (func() error, error) {
-	settings := s.options.Config
-	if limit, err := memlimit.FromCgroup(); err == nil && limit < uint64(settings.MemoryLimit) { // It fails if there is no limit.
+	settings, limits := s.options.Config, cgroup.ReadLimits()
+	if count := limits.CapProcessorCount(runtime.GOMAXPROCS(0)); count < runtime.GOMAXPROCS(0) && os.Getenv("GOMAXPROCS") == "" {
+		s.logger.Info("lowering GOMAXPROCS to the cgroup's CPU quota", "quota_cpus", limits.CPUCount, "gomaxprocs", count)
+		runtime.GOMAXPROCS(count)
+	}
+	if limit := limits.CapMemoryBytes(settings.MemoryLimit); limit < settings.MemoryLimit {
 		s.logger.Warn("using the cgroup's memory limit, which is below memory_limit", "cgroup_bytes", limit, "memory_limit", settings.MemoryLimit)
-		settings.MemoryLimit = int64(limit)
+		settings.MemoryLimit = limit
 	}
 	limitMemory(settings.MemoryLimit)
 	var fileLimit syscall.Rlimit

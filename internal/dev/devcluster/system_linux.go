@@ -3,20 +3,17 @@ package devcluster
 import (
 	"fmt"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/leasekv/leasekv/internal/base/cgroup"
 )
 
 // getMemorySize returns the physical memory, or the limit of the process's cgroup if that is lower.
 func getMemorySize() (uint64, error) {
 	var system unix.Sysinfo_t
 	err := unix.Sysinfo(&system)
-	size := uint64(system.Totalram) * uint64(system.Unit)
-	if limit, err := memlimit.FromCgroup(); err == nil { // It fails if there is no cgroup or no limit.
-		size = min(size, limit)
-	}
-	return size, err
+	return uint64(cgroup.ReadLimits().CapMemoryBytes(int64(system.Totalram) * int64(system.Unit))), err
 }
 
 // checkSuspended returns an error unless every thread of the process is stopped.
