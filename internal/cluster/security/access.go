@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/leasekv/leasekv/internal/base/revocation"
+	"github.com/leasekv/leasekv/internal/base/tcpdial"
 	"github.com/leasekv/leasekv/internal/base/textfile"
 )
 
@@ -23,9 +24,9 @@ type ClientAccess struct {
 // DialContext connects to a client or admin port. The connection closes once the node's certificate is revoked.
 func (a ClientAccess) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	if a.TLSConfig == nil {
-		return new(net.Dialer).DialContext(ctx, network, address)
+		return tcpdial.NewDialer(0).DialContext(ctx, network, address)
 	}
-	connection, err := (&tls.Dialer{Config: a.TLSConfig}).DialContext(ctx, network, address)
+	connection, err := (&tls.Dialer{NetDialer: tcpdial.NewDialer(0), Config: a.TLSConfig}).DialContext(ctx, network, address)
 	if err == nil {
 		revocation.CloseWhenRevoked(connection.(*tls.Conn), a.TLSConfig.VerifyConnection)
 	}

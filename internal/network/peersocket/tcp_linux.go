@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/leasekv/leasekv/internal/base/tcpdial"
 )
 
 const (
@@ -15,8 +17,11 @@ const (
 )
 
 // configureSocket requests BBR, which keeps its throughput under loss, and bounds the retransmission
-// backoff, which would outlast a partition. The options only affect speed, so a refusal is ignored.
-func (r DialRequest) configureSocket(_, _ string, raw syscall.RawConn) error {
+// backoff, which would outlast a partition. Those options only affect speed, so a refusal is ignored.
+func (r DialRequest) configureSocket(network, address string, raw syscall.RawConn) error {
+	if err := tcpdial.AllowPortReuse(network, address, raw); err != nil {
+		return err
+	}
 	return raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(UserTimeout.Milliseconds()))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/base/eventloop"
 	"github.com/leasekv/leasekv/internal/base/revocation"
+	"github.com/leasekv/leasekv/internal/base/tcpdial"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
@@ -72,7 +73,7 @@ func (c *connection) closeSocket() {
 func (r *Router) dialNode(ctx context.Context, key poolKey, poller *eventloop.Poller) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout+protocol.AnswerTimeout)
 	defer cancel()
-	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", key.node.address)
+	socket, err := tcpdial.NewDialer(dialTimeout).DialContext(ctx, "tcp", key.node.address)
 	if err != nil {
 		return nil, err
 	}
