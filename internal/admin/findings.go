@@ -41,8 +41,14 @@ func (n *NodeReport) hasOwnProblem(kind status.ProblemKind) bool {
 // ListFindings combines the problems of the nodes of cluster, the most urgent first. It does not use NodeReport.Status.
 func ListFindings(cluster *topology.Cluster, nodes []NodeReport) []Finding {
 	set, nodesByName := findingSet{}, make(map[string]NodeReport, len(nodes))
+	missingVoters := map[string]bool{} // Those that a MajorityAtRisk problem names.
 	for _, node := range nodes {
 		nodesByName[node.Name] = node
+		for _, problem := range node.Problems {
+			if problem.Kind == status.VoterUnreachable && node.hasOwnProblem(status.MajorityAtRisk) {
+				missingVoters[problem.Peer] = true
+			}
+		}
 	}
 	for _, node := range nodes {
 		if !node.IsReachable {
@@ -54,7 +60,7 @@ func ListFindings(cluster *topology.Cluster, nodes []NodeReport) []Finding {
 			set.addItem(status.CertificateMismatch, "ca.crt and ca.crl have the digest "+node.AuthorityDigest, node.Name)
 		}
 		for _, problem := range node.Problems {
-			if !isConsequence(problem, node, nodesByName[problem.Peer]) {
+			if !isConsequence(problem, node, nodesByName[problem.Peer], missingVoters) {
 				set.addItem(problem.Kind, problem.Describe(), node.Name)
 			}
 		}
@@ -94,10 +100,10 @@ func (s findingSet) addSettingMismatches(nodes []NodeReport) {
 	}
 }
 
-// isConsequence reports whether another problem, of node or of the peer, explains problem.
-func isConsequence(problem status.Problem, node, peer NodeReport) bool {
+// isConsequence reports whether another problem explains problem.
+func isConsequence(problem status.Problem, node, peer NodeReport, missingVoters map[string]bool) bool {
 	if problem.Kind == status.VoterUnreachable {
-		return node.hasOwnProblem(status.MajorityLost) || node.hasOwnProblem(status.MajorityAtRisk) || peer.hasOwnProblem(status.MajorityLost)
+		return node.hasOwnProblem(status.MajorityLost) || missingVoters[problem.Peer] || peer.hasOwnProblem(status.MajorityLost)
 	}
 	return problem.Kind == status.SlowLink && peer.hasOwnProblem(status.SlowLink)
 }

@@ -38,6 +38,9 @@ func listFindingLines(t *testing.T, applyFault func(diagnosedCluster)) (lines []
 		nodes = append(nodes, topology.Node{ID: topology.NodeID(index + 1), Name: name, Site: site, PeerAddress: site + ":1", ClientAddress: site + ":2", AdminAddress: site + ":3"})
 		states[name] = &status.Node{Name: name, Site: site, Version: "v2", ClusterID: "1", MinWireVersion: 6, MaxWireVersion: 7, ConfigurationID: topology.ConfigurationID{Rank: 1, Digest: 1}}
 		states[name].Protocol = status.Protocol{IsReady: true, HasClockSource: true, MaxRoundTripMs: 500}
+		if site != "d" {
+			states[name].VoterRangeCount = 4
+		}
 		for _, voter := range slices.DeleteFunc([]string{"a-0", "b-0", "c-0"}, func(voter string) bool { return voter == name }) {
 			states[name].Peers = append(states[name].Peers, status.Peer{Name: voter, IsVoter: true, IsLive: true, IsAnswering: true})
 		}
@@ -77,6 +80,19 @@ func TestFindingsNameOnlyTheCause(t *testing.T) {
 				c["b-0"].Peers[0].RoundTripMs = 900 // The last measurement.
 			},
 			[]string{"majority_at_risk [{[b-0] cannot reach a-0}]", "majority_lost [{[a-0] cannot reach b-0, c-0}]"},
+		},
+		"a non-voter gets no timely reply from a voter": {
+			func(c diagnosedCluster) { c.cutOff("d-0", "a-0") },
+			[]string{"voter_unreachable [{[d-0] cannot reach a-0}]"},
+		},
+		"one voter is down": {
+			func(c diagnosedCluster) {
+				delete(c, "a-0")
+				for name := range c {
+					c.cutOff(name, "a-0")
+				}
+			},
+			[]string{"majority_at_risk [{[b-0 c-0] cannot reach a-0}]", "node_unreachable [{[a-0] }]"},
 		},
 		"two voters are down": {
 			func(c diagnosedCluster) {

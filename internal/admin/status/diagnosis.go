@@ -110,7 +110,7 @@ func (n *Node) diagnoseVoters() (problems []Problem) {
 	}
 	if detail := "cannot reach " + FormatNames(unreachable); n.UnavailableRangeCount > n.BlockedRangeCount {
 		problems = append(problems, Problem{Kind: MajorityLost, Detail: detail})
-	} else if n.AtRiskRangeCount > 0 {
+	} else if n.AtRiskRangeCount > 0 && n.VoterRangeCount > 0 { // If a voter is down, the other voters report it.
 		problems = append(problems, Problem{Kind: MajorityAtRisk, Detail: detail})
 	}
 	for _, name := range unreachable {

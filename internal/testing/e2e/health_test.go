@@ -25,7 +25,7 @@ func TestHealthChecksFollowTheAbilityToServe(t *testing.T) {
 	}
 	waitForStatusText(t, cluster, `(?m)^a +a +voter +1/1 +4/4 +[1-4] `)
 	cutFromVoter("a")
-	waitForStatusText(t, cluster, `One more voter failure stops reads and writes: d-0: cannot reach a-0\.`)
+	waitForStatusText(t, cluster, `Voters that some nodes cannot reach: d-0: cannot reach a-0\.`)
 	waitUntil(t, checkReady)
 	setValue(t, client, "key", "value")
 
