@@ -1,27 +1,28 @@
-# Prometheus rules for a scrape job named leasekv. docs/runbook.md has an entry for each alert.
+# Prometheus rules for scrape jobs whose names start with leasekv. docs/runbook.md has an entry for each alert.
+# Every aggregation and join keeps the labels job and cluster, either of which can separate clusters.
 # A range is at least 3m, so that it has two samples at Prometheus's default scrape interval of 1m.
 groups:
   - name: leasekv
     rules:
       - record: instance:leasekv:site
-        expr: max by (instance, site) (leasekv_info)
+        expr: max by (job, cluster, instance, site) (leasekv_info)
       - record: instance:local_reads:rate3m
         expr: rate(leasekv_local_reads_total[3m]) + rate(leasekv_waited_reads_total[3m]) + rate(leasekv_site_reads_total[3m])
       - record: instance:non_local_reads:rate3m
         expr: rate(leasekv_remote_reads_total[3m]) + rate(leasekv_refused_reads_total[3m])
       - record: site:local_reads:ratio_rate3m
         expr: >
-          sum by (site) (instance:local_reads:rate3m * on (instance) group_left (site) instance:leasekv:site)
-          / sum by (site) ((instance:local_reads:rate3m + instance:non_local_reads:rate3m) * on (instance) group_left (site) instance:leasekv:site)
+          sum by (job, cluster, site) (instance:local_reads:rate3m * on (job, cluster, instance) group_left (site) instance:leasekv:site)
+          / sum by (job, cluster, site) ((instance:local_reads:rate3m + instance:non_local_reads:rate3m) * on (job, cluster, instance) group_left (site) instance:leasekv:site)
       - record: site_kind:command_duration_seconds:p99
         expr: >
-          histogram_quantile(0.99, sum by (site, kind, le) (
-            rate(leasekv_command_duration_seconds_bucket[3m]) * on (instance) group_left (site) instance:leasekv:site))
+          histogram_quantile(0.99, sum by (job, cluster, site, kind, le) (
+            rate(leasekv_command_duration_seconds_bucket[3m]) * on (job, cluster, instance) group_left (site) instance:leasekv:site))
       - record: node_kind_peer:problem:max
-        expr: max by (node, kind, peer) ((leasekv_problem == 1) * on (instance) group_left (node) max by (instance, node) (leasekv_info))
+        expr: max by (job, cluster, node, kind, peer) ((leasekv_problem == 1) * on (job, cluster, instance) group_left (node) max by (job, cluster, instance, node) (leasekv_info))
 
       - alert: LeasekvClusterDown
-        expr: count(leasekv_unavailable_ranges > 0) > 0 unless count(max by (site) (leasekv_unavailable_ranges * on (instance) group_left (site) instance:leasekv:site) == 0)
+        expr: count by (job, cluster) (leasekv_unavailable_ranges > 0) > 0 unless count by (job, cluster) (max by (job, cluster, site) (leasekv_unavailable_ranges * on (job, cluster, instance) group_left (site) instance:leasekv:site) == 0)
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -39,12 +40,12 @@ groups:
         annotations:
           summary: "One more voter failure stops reads and writes at {{ $labels.node }}."
       - alert: LeasekvVoterReplaced
-        expr: max(leasekv_replaced_sites) > 0
+        expr: max by (job, cluster) (leasekv_replaced_sites) > 0
         labels: {severity: warning}
         annotations:
           summary: "Standbys have replaced {{ $value }} voter sites."
       - alert: LeasekvVoterMoveBlocked
-        expr: max(leasekv_problem{kind="voter_move_blocked"}) == 1
+        expr: max by (job, cluster) (leasekv_problem{kind="voter_move_blocked"}) == 1
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -107,7 +108,7 @@ groups:
         annotations:
           summary: "{{ $labels.node }} is short of CPU, disk or network bandwidth."
       - alert: LeasekvNodeExcluded
-        expr: max by (node, cause) (leasekv_exclusion_info * on (instance) group_left (node) max by (instance, node) (leasekv_info))
+        expr: max by (job, cluster, node, cause) (leasekv_exclusion_info * on (job, cluster, instance) group_left (node) max by (job, cluster, instance, node) (leasekv_info))
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -152,31 +153,31 @@ groups:
         annotations:
           summary: "The path from {{ $labels.node }} to {{ $labels.peer }} drops large packets."
       - alert: LeasekvVersionMismatch
-        expr: count(count by (version) (leasekv_info)) > 1
+        expr: count by (job, cluster) (count by (job, cluster, version) (leasekv_info)) > 1
         for: 6h
         labels: {severity: warning}
         annotations:
           summary: "The nodes run {{ $value }} releases."
       - alert: LeasekvCertificateMismatch
-        expr: count(count by (ca_digest) (leasekv_info{ca_digest!=""})) > 1
+        expr: count by (job, cluster) (count by (job, cluster, ca_digest) (leasekv_info{ca_digest!=""})) > 1
         for: 1h
         labels: {severity: warning}
         annotations:
           summary: "The nodes trust {{ $value }} different sets of CA certificates."
       - alert: LeasekvSettingsMismatch
-        expr: count(count by (settings_digest) (leasekv_info{settings_digest!=""})) > 1
+        expr: count by (job, cluster) (count by (job, cluster, settings_digest) (leasekv_info{settings_digest!=""})) > 1
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "The nodes have {{ $value }} different sets of settings and users."
       - alert: LeasekvUpgradeUnfinished
-        expr: max(leasekv_problem{kind="upgrade_unfinished"}) == 1
+        expr: max by (job, cluster) (leasekv_problem{kind="upgrade_unfinished"}) == 1
         for: 6h
         labels: {severity: warning}
         annotations:
           summary: "Nodes run a release whose features are not turned on."
       - alert: LeasekvLeasePeriodUnconfirmed
-        expr: max(leasekv_problem{kind="lease_period_unconfirmed"}) == 1
+        expr: max by (job, cluster) (leasekv_problem{kind="lease_period_unconfirmed"}) == 1
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -192,7 +193,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} rejects clients at its connection limit."
       - alert: LeasekvNodeDown
-        expr: up{job="leasekv"} == 0
+        expr: up{job=~"leasekv.*"} == 0
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -236,18 +237,18 @@ groups:
           summary: "Writes at site {{ $labels.site }} take {{ $value | humanizeDuration }} at p99."
       - alert: LeasekvSiteDelaysWrites
         # The median over the voters, because a voter that is cut off waits for every site.
-        expr: quantile by (peer_site) (0.5, (leasekv_peer_blocking_seconds > 0) - leasekv_peer_round_trip_seconds) > 0.1
+        expr: quantile by (job, cluster, peer_site) (0.5, (leasekv_peer_blocking_seconds > 0) - leasekv_peer_round_trip_seconds) > 0.1
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "Writes wait {{ $value | humanizeDuration }} beyond the round trip for site {{ $labels.peer_site }}."
       - alert: LeasekvUncertainWrites
-        expr: sum(increase(leasekv_uncertain_writes_total[5m])) > 0
+        expr: sum by (job, cluster) (increase(leasekv_uncertain_writes_total[5m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "Clients were told that the outcome of {{ $value | humanize }} writes is unknown."
       - alert: LeasekvWritesRefused
-        expr: sum(rate(leasekv_refused_writes_total[3m])) > 0.01 * sum(rate(leasekv_writes_total[3m]))
+        expr: sum by (job, cluster) (rate(leasekv_refused_writes_total[3m])) > 0.01 * sum by (job, cluster) (rate(leasekv_writes_total[3m]))
         for: 4m
         labels: {severity: critical}
         annotations:
@@ -259,7 +260,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} receives or stores writes {{ $value | humanizeDuration }} late."
       - alert: LeasekvClockDisputed
-        expr: (leasekv_clock_offset_seconds and leasekv_is_clock_disputed == 1) * on (instance) group_left (node, site) leasekv_info
+        expr: (leasekv_clock_offset_seconds and leasekv_is_clock_disputed == 1) * on (job, cluster, instance) group_left (node, site) leasekv_info
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -164,3 +164,25 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: A voter role cannot move to or from a standby. leasekv status has the reason.}
+  - name: a job or a cluster label separates clusters with the same site and instance names
+    interval: 1m
+    input_series:
+      - {series: 'leasekv_info{job="leasekv", instance="a", node="a-0", site="a", version="1", ca_digest="1", settings_digest="1"}', values: 1x400}
+      - {series: 'leasekv_info{job="leasekv-staging", instance="a", node="a-0", site="a", version="2", ca_digest="2", settings_digest="2"}', values: 1x400}
+      - {series: 'leasekv_info{job="leasekv", cluster="test", instance="a", node="a-0", site="a", version="3", ca_digest="3", settings_digest="3"}', values: 1x400}
+      - {series: 'leasekv_unavailable_ranges{job="leasekv", instance="a"}', values: 1x400}
+      - {series: 'leasekv_unavailable_ranges{job="leasekv-staging", instance="a"}', values: 0x400}
+      - {series: 'leasekv_unavailable_ranges{job="leasekv", cluster="test", instance="a"}', values: 0x400}
+      - {series: 'leasekv_writes_total{job="leasekv", instance="a"}', values: 0+1000x400}
+      - {series: 'leasekv_writes_total{job="leasekv", cluster="test", instance="a"}', values: 0+1x400}
+      - {series: 'leasekv_refused_writes_total{job="leasekv", cluster="test", instance="a"}', values: 0+1x400}
+      - {series: 'leasekv_problem{job="leasekv-staging", instance="a", kind="slow_disk"}', values: 1x400}
+      - {series: 'up{job="leasekv-staging", instance="b"}', values: 0x400}
+    promql_expr_test:
+      - expr: count by (alertname, job, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 390m
+        exp_samples:
+          - {labels: '{alertname="LeasekvClusterDown", job="leasekv"}', value: 1}
+          - {labels: '{alertname="LeasekvWritesRefused", job="leasekv", cluster="test"}', value: 1}
+          - {labels: '{alertname="LeasekvSlowDisk", job="leasekv-staging"}', value: 1}
+          - {labels: '{alertname="LeasekvNodeDown", job="leasekv-staging"}', value: 1}
