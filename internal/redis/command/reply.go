@@ -51,6 +51,23 @@ func AppendMapHeader(reply []byte, protocol, count int) []byte {
 	return AppendArrayHeader(reply, 2*count)
 }
 
+// AppendSetHeader starts a set of count elements, which is an array in RESP2.
+func AppendSetHeader(reply []byte, protocol, count int) []byte {
+	if protocol == 3 {
+		return appendNumberLine(reply, '~', int64(count))
+	}
+	return AppendArrayHeader(reply, count)
+}
+
+// AppendText appends text for people, which is a verbatim string in RESP3.
+func AppendText(reply []byte, protocol int, text string) []byte {
+	if protocol == 3 {
+		text = "txt:" + text
+		return append(append(appendNumberLine(reply, '=', int64(len(text))), text...), '\r', '\n')
+	}
+	return AppendBulk(reply, text)
+}
+
 // AppendError appends an error reply. Line breaks become spaces, because errors quote client input.
 func AppendError(reply []byte, err error) []byte {
 	reply = append(reply, '-')

@@ -173,7 +173,7 @@ func (s *session) handleClient(arguments [][]byte) error {
 	case subcommand == "GETNAME":
 		s.answerLocally(command.AppendBulk(nil, s.name))
 	case subcommand == "INFO":
-		s.answerLocally(command.AppendBulk(nil, fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 resp=%d\n",
+		s.answerLocally(command.AppendText(nil, s.getProtocolVersion(), fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 resp=%d\n",
 			s.id, s.client.RemoteAddr(), s.client.LocalAddr(), s.name, s.getProtocolVersion())))
 	default:
 		s.forwardCommand(arguments, nil)

@@ -92,17 +92,24 @@ func (c *connection) appendSpec(spec *command.Spec) {
 	c.appendBulks(spec.Name)
 	c.appendInteger(spec.Arity)
 	if spec.Flags&command.FlagScript == 0 {
-		c.output = command.AppendStatus(command.AppendArrayHeader(c.output, 1), flag)
+		c.appendStatusSet(flag)
 	} else { // Its keys have no fixed indexes.
-		c.output = command.AppendStatus(command.AppendStatus(command.AppendArrayHeader(c.output, 2), flag), "movablekeys")
+		c.appendStatusSet(flag, "movablekeys")
 		spec = new(command.Spec)
 	}
 	c.appendInteger(spec.FirstKey)
 	c.appendInteger(spec.LastKey)
 	c.appendInteger(spec.KeyStep)
-	c.output = command.AppendStatus(command.AppendArrayHeader(c.output, 1), category)
+	c.appendStatusSet(category)
 	for range 3 { // Tips, key specifications and subcommands.
-		c.appendArrayHeader(0)
+		c.appendStatusSet()
+	}
+}
+
+func (c *connection) appendStatusSet(statuses ...string) {
+	c.output = command.AppendSetHeader(c.output, c.protocol, len(statuses))
+	for _, status := range statuses {
+		c.output = command.AppendStatus(c.output, status)
 	}
 }
 

@@ -87,13 +87,8 @@ func (c *connection) appendMapHeader(count int) {
 	c.output = command.AppendMapHeader(c.output, c.protocol, count)
 }
 
-// appendText appends text for people, which is a verbatim string in RESP3.
 func (c *connection) appendText(text string) {
-	if c.protocol == 3 {
-		c.output = fmt.Appendf(c.output, "=%d\r\ntxt:%s\r\n", len(text)+len("txt:"), text)
-	} else {
-		c.appendBulks(text)
-	}
+	c.output = command.AppendText(c.output, c.protocol, text)
 }
 
 func (c *connection) acknowledgeCommand([][]byte) error {
