@@ -55,3 +55,45 @@ func (p *pipeline) submitBatchUnlocked() {
 		p.submitBatch()
 	}
 }
+
+// splitRejectedTask queues the requests of t again, after their transaction had no effect. Each that shares no key with another
+// becomes a task, so that those run concurrently. The others stay in one task, and are submitted in smaller transactions.
+func (o *keyOrder) splitRejectedTask(t *task) {
+	requestCounts := make(map[string]int, len(t.keys))
+	for _, request := range t.requests {
+		for _, key := range request.Keys {
+			requestCounts[string(key)]++
+		}
+	}
+	laterTasks := make(map[*keyUsage]*task)
+	for _, usage := range t.usages {
+		if usage.lastAdded != t {
+			laterTasks[usage] = usage.lastAdded
+		}
+	}
+	var tasks []*task
+	var dependent *task
+	for index, request := range t.requests {
+		target, sharesKey := dependent, slices.ContainsFunc(request.Keys, func(key []byte) bool { return requestCounts[string(key)] > 1 })
+		if !sharesKey || target == nil {
+			target = &task{sequence: t.sequence, isWrite: true, isExclusive: true}
+			tasks = append(tasks, target)
+		}
+		if sharesKey {
+			dependent = target
+		}
+		target.appendRequest(request, t.parts[index])
+		o.addKeys(target, request)
+	}
+	if dependent != nil {
+		dependent.maxBatchCount = t.getBatchCount() / 2
+	}
+	for usage, later := range laterTasks {
+		usage.lastAdded = later
+	}
+	o.removeTask(t)
+	for _, next := range slices.Backward(tasks) {
+		queue := o.reserveQueue(next)
+		queue.tasks = slices.Insert(queue.tasks, 0, next)
+	}
+}

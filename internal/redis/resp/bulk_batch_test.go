@@ -52,11 +52,37 @@ func TestRejectedBatchFailsOnlyItsRejectedWrite(t *testing.T) {
 	site.holdRequests()
 	client.sendCommands("SET {a}new 1", "DEL {a}old")
 	site.refuseRequests(t, 1, command.EncodeTryAgain("overloaded"))
-	for range 2 { // The batch, and then its first write.
-		site.refuseRequests(t, 1, []byte("-OOM test\r\n"))
-	}
-	site.requireKeyCounts(t, 1)
+	site.refuseRequests(t, 1, []byte("-OOM test\r\n"))
+	held := site.takeRequests(t, 2)
+	held[0].done([]byte("-OOM test\r\n"), false)
+	site.completeRequests(held[1])
 	client.expectReplies("-OOM test", ":0")
+}
+
+// One write after another would exceed the timeout: 64 of them take half a minute across a WAN.
+func TestWritesOfRejectedBatchRunConcurrently(t *testing.T) {
+	for _, rejection := range []string{"-OOM test\r\n", "-ERR test\r\n"} {
+		site := startSite(t, Options{AnswerTimeout: testTimeout})
+		client := site.dialInBulkMode(t)
+		site.holdRequests()
+		client.sendCommands("SET {a}1 1", "MSET {a}2 2 {a}3 3", "INCR {a}4", "INCRBY {a}3 10", "GET {a}3", "SET b 1")
+		held := site.takeRequests(t, 2)
+		site.completeRequests(held[1])
+		held[0].done([]byte(rejection), false)
+		site.requireKeyCounts(t, 1, 2, 1)
+		site.requireKeyCounts(t, 1)
+		client.expectReplies("+OK", "+OK", ":1", ":13", "13", "+OK")
+	}
+}
+
+func TestRejectedTransactionKeepsOrderOfRepeatedKey(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	client := site.dialInBulkMode(t)
+	site.completeRequests(site.sendBehindHeldWrite(t, client, "INCR {a}n", "INCR {a}n", "SET {a}1 1", "INCR {a}n", "GET {a}n", "DEL {a}2"))
+	site.refuseRequests(t, 1, []byte("-OOM test\r\n"))
+	site.requireKeyCounts(t, 1, 1, 1)
+	site.requireKeyCounts(t, 1)
+	client.expectReplies(":1", ":2", "+OK", ":3", "3", ":0")
 }
 
 func TestBatchIsSubmittedBeforeBackpressure(t *testing.T) {

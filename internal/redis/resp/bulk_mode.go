@@ -105,9 +105,13 @@ func (t *task) addBulkRequest(request *command.Request, added *part) bool {
 		added.pending.deadline.clientDeadline < t.parts[len(t.parts)-1].pending.deadline.clientDeadline { // After a split, any part can be first.
 		return false
 	}
+	t.appendRequest(request, added)
+	return true
+}
+
+func (t *task) appendRequest(request *command.Request, added *part) {
 	added.task, added.requestIndex = t, len(t.requests)
 	t.requests, t.parts, t.size = append(t.requests, request), append(t.parts, added), t.size+request.GetSize()
-	return true
 }
 
 // handleWriteReply answers the submitted requests of t, or queues them again if they had no effect and have time left.
@@ -118,8 +122,7 @@ func (p *pipeline) handleWriteReply(t *task, priority command.Priority, reply []
 	case outcome == protocol.Overloaded && priority == command.BulkPriority:
 		p.answerTask(t, fmt.Appendf(nil, "%s; %s\r\n", bytes.TrimSpace(reply), bulkModeRemedy), false)
 	case (outcome == protocol.Rejected || outcome == protocol.OutOfMemory) && batchCount > 1: // A part of the transaction may be within the limit.
-		t.maxBatchCount = batchCount / 2
-		p.order.requeueWrite(t) // It cannot fail for an exclusive task.
+		p.order.splitRejectedTask(t)
 		p.reportProgress()
 	case batchCount < len(t.requests):
 		p.answerParts(t.parts[:batchCount], batchCount > 1, reply, false)
