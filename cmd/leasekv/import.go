@@ -30,7 +30,7 @@ type bulkWriteFlags struct {
 }
 
 type importCommand struct {
-	Sources []string `arg:"" name:"source" sep:"none" accepts-password:"" help:"CSV or JSON Lines files, - for standard input, or one redis[s]:// or valkey[s]://[USER[:PASSWORD]@]HOST[:PORT][/DATABASE]. The password defaults to REDISCLI_AUTH."`
+	Sources []string `arg:"" name:"source" sep:"none" accepts-password:"" help:"CSV or JSON Lines files, - for standard input, or one redis[s]:// or valkey[s]://[USER[:PASSWORD]@]HOST[:PORT][/DATABASE]. The password defaults to VALKEYCLI_AUTH or REDISCLI_AUTH."`
 	bulkWriteFlags
 	Overwrites     bool                      `name:"overwrite" help:"Replace keys that exist."`
 	CheckpointPath string                    `name:"checkpoint-file" placeholder:"FILE" help:"Record the progress here, and resume from it. A complete import deletes it."`
@@ -173,5 +173,5 @@ func (c *importCommand) openRedisSource() (importer.Source, error) {
 			return nil, fmt.Errorf("--source-ca %s has no PEM certificate", c.SourceCAPath)
 		}
 	}
-	return importer.NewRedisSource(c.Sources[0], os.Getenv("REDISCLI_AUTH"), roots, printWarning)
+	return importer.NewRedisSource(c.Sources[0], cmp.Or(os.Getenv("VALKEYCLI_AUTH"), os.Getenv("REDISCLI_AUTH")), roots, printWarning)
 }

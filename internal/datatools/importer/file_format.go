@@ -60,6 +60,9 @@ func detectFormat(text *bufio.Reader) (fileFormat, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return fileFormat{}, err
 	}
+	if err := checkSignature(prefix); err != nil {
+		return fileFormat{}, err
+	}
 	format := fileFormat{terminators: "\n"}
 	if index := bytes.IndexAny(prefix, "\r\n"); index >= 0 && isBareCarriageReturn(prefix[index:]) {
 		format.terminators = "\r\n"

@@ -3,13 +3,16 @@ package importer
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -130,7 +133,25 @@ func newSourceError(address string, err error) error {
 	if message, _, hasArguments := strings.Cut(err.Error(), ", with args beginning with"); hasArguments {
 		err = errors.New(message)
 	}
-	return fmt.Errorf("read the source %s: %w", address, err)
+	return fmt.Errorf("read the source %s: %w%s", address, err, describeLikelyCause(err))
+}
+
+// describeLikelyCause returns a suffix for the errors whose own text does not name a cause.
+func describeLikelyCause(err error) string {
+	networkError, isNetworkError := errors.AsType[net.Error](err)
+	switch {
+	case errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET):
+		return "; the server closed the connection: it has stopped, requires TLS (rediss://) or requires a client certificate"
+	case isNetworkError && networkError.Timeout():
+		return "; no reply in time: the server is unreachable or stalled, or the URL is rediss:// and the port has no TLS"
+	case errors.As(err, new(tls.RecordHeaderError)):
+		return "; the port does not use TLS, so the URL needs redis://"
+	case strings.HasPrefix(err.Error(), "NOAUTH"):
+		return " Pass the password in REDISCLI_AUTH or VALKEYCLI_AUTH, or after a colon in the URL"
+	case strings.HasPrefix(err.Error(), "redis: can't parse"):
+		return "; the port does not speak the Redis protocol"
+	}
+	return ""
 }
 
 // loadLayout returns the addresses of the primaries, and scanPosition.LayoutHash.

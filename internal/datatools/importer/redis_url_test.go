@@ -1,7 +1,11 @@
 package importer
 
 import (
+	"context"
+	"crypto/tls"
 	"errors"
+	"io"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,4 +29,17 @@ func TestStartOfPasswordIsNotUsedAsAddress(t *testing.T) {
 func TestSourceErrorOmitsEchoedArguments(t *testing.T) {
 	err := newSourceError("127.0.0.1:7000", errors.New("ERR unknown command 'auth', with args beginning with: 'hunter2' "))
 	require.EqualError(t, err, "read the source 127.0.0.1:7000: ERR unknown command 'auth'")
+}
+
+func TestSourceErrorNamesTheLikelyCause(t *testing.T) {
+	for cause, expected := range map[error]string{
+		io.EOF:                   "requires TLS",
+		syscall.ECONNRESET:       "requires TLS",
+		context.DeadlineExceeded: "no reply in time",
+		tls.RecordHeaderError{}:  "does not use TLS",
+		errors.New("NOAUTH Authentication required."):              "VALKEYCLI_AUTH",
+		errors.New(`redis: can't parse map reply: "HTTP/1.1 400"`): "does not speak the Redis protocol",
+	} {
+		require.ErrorContains(t, newSourceError("127.0.0.1:7000", cause), expected)
+	}
 }
