@@ -65,11 +65,11 @@ var pausedWriteScenarios = []scenario{
 		useTwoScheduledSlots(chosen)
 		chosen.siteNodeCounts[2], chosen.rangeCount = 2, 2
 	}, func(s *simulation) {
-		// The voter samples its neighbor's clock before the writes arrive, and the leader's afterwards.
+		// The voter samples another site's clock before the writes arrive, and the leader's afterwards.
 		voter := s.cluster.GetHolders("site-3", s.slots[0].id.GetRange(s.rangeCount))[0]
 		neighbor := chooseValue[topology.NodeID](voter == 3, 4, 3)
 		s.crashNodes(voter)
-		s.addLinkFault(4*s.maxLatency, linkFault{lossChance: 1, isAffected: func(from, to *node, _ transport.Channel) bool { return from.id == voter && to.id != neighbor }})
+		s.addLinkFault(4*s.maxLatency, linkFault{lossChance: 1, isAffected: func(from, to *node, _ transport.Channel) bool { return from.id == voter && isLeader(to) }})
 		s.startNodes(voter)
 		s.runFor(2 * s.maxLatency)
 		var writes []*operation
