@@ -39,6 +39,7 @@ for 5,000, 100,000 and 100 million cards. A p99.9 of 5 ms allows 10 a second.
 
 **The slowest check is no longer bounded by the clock.** On world40 at 30,000 reads and 600 writes a second (commit 317fc924, the first row's sampling, 32 quiet cores), the slowest check of three runs took 278, 6 and 215 ms,
 against 6 to 12 ms for release b1d367f. The worst site's p99 was 2.08 to 2.24 ms, against 2.08 to 2.88. The long waits are those of checks of a card that is being frozen, where a scheduled freeze would still have allowed the purchase.
+With the final sampling, the slowest checks took 95 to 106 ms, and the p99.9 was 3.4 to 4.1.
 The benchmark makes this far more frequent than an issuer would: a third of its ordinary writes are freezes.
 
 The fault suite bounds the slowest check, so it makes only the keys of its probe urgent. Exempting the checks of cards with a freeze in progress would have exempted the hot cards too, which always have one.
@@ -57,14 +58,20 @@ The fault suite bounds the slowest check, so it makes only the keys of its probe
 
 ## Mass freezes
 
-100,000 cards from Sydney on world8, in bulk mode. All eight nodes shared four CPUs with other work.
+100,000 cards from Sydney on world8, in bulk mode. In the first two rows, all eight nodes shared four CPUs with other work.
 
 | Method | Seconds | CPU seconds of all nodes |
 |---|---|---|
 | One `SET` for each card, with `redis-cli --pipe` | 22.7, 17.0 | 69, 54 |
 | **One transaction for each slot,** by `RunPipeline` | 3.9, 3.6; on a busier machine 5.6, 4.5, 6.4 | 10, 9; 15, 12, 15 |
+| The same on 32 quiet cores | 3.2, 3.2, 3.0 | |
+| `bench --mass-freeze` there, with one `MSET` for each slot, under load | 2.9, 2.8, 2.7 | |
 | The same batches in the simulator, which charges no CPU time (`TestMassFreeze`) | 2.3 | |
 
 An entry costs far more than a small value, and there are only 16,384 slots, so the batches needed no change of the server. The simulator's 2.3 s are the ramp of the bulk rate, which starts low to protect the checks.
 There, no check waited, and every single freeze took effect within 350 ms. On the four real CPUs, single freezes kept 254 and 315 ms, but the check p99 rose from 3 to 25 ms.
 The lead is longer during such a rise, so other writes take up to 300 ms more, and so do the reads that wait for a single freeze.
+
+**Open: checks are slower during a mass freeze.** Shared CPUs seemed to explain that, but on 32 quiet cores the p99 of those seconds was still 61, 25 and 20 ms, and the slowest check took 114, 57 and 52 ms.
+The cause is not known. The generator starts 16,384 goroutines in the process that times the checks, and the runs had no control that would tell its delays from the nodes'.
+The next measurement is the example as a separate process, beside `bench` with its control, and with the causes of `slow reads` from the nodes' logs.

@@ -8,8 +8,8 @@ import (
 	"github.com/leasekv/leasekv/client"
 )
 
-// freezeCards returns nil once every card is frozen. The client must have Options.IsLowPriority, so that the writes delay neither
-// checks nor single freezes. RunPipeline sends the cards of each hash slot as one transaction.
+// freezeCards returns nil once every card is frozen. The client must have Options.IsLowPriority, so that the writes yield to
+// all others. RunPipeline sends the cards of each hash slot as one transaction.
 func (s site) freezeCards(ctx context.Context, cards []string, reason string) error {
 	for len(cards) > 0 {
 		commands := make([]client.Command, len(cards))
