@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/dev/wan"
 )
 
 func runAdvise(t *testing.T, arguments ...string) (document adviceDocument) {
@@ -48,6 +50,18 @@ func TestAdviceIgnoresNamesOfSitesAndRegions(t *testing.T) {
 		require.Equal(t, original.Options[index].Percentiles, option.Percentiles)
 		require.Len(t, option.RegionVoters, len(original.Options[index].RegionVoters))
 		require.Contains(t, strings.Join(option.Costs, " "), `The configured region "one"`)
+	}
+}
+
+func TestAdviseRejectsSiteNamesThatInitRejects(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, name := range []string{"a b", "a,b", "\x1b[2J", strings.Repeat("a", 64)} {
+		content, err := json.Marshal(wan.Topology{Sites: []topology.Site{{Name: name, Region: "one", IsVoter: true}}, RoundTripMilliseconds: [][]float64{{0}}})
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile("wan.json", content, 0o600))
+		for _, command := range []string{"init", "advise"} {
+			require.ErrorContains(t, runArguments(t, command, "--topology=wan.json"), fmt.Sprintf("site name %q does not match", name), command)
+		}
 	}
 }
 

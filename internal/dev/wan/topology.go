@@ -78,6 +78,9 @@ func (t *Topology) Validate() error {
 		if site.Name == "" {
 			return fmt.Errorf("sites[%d].name is empty", index)
 		}
+		if err := topology.ValidateName("site", site.Name); err != nil {
+			return fmt.Errorf("sites[%d]: %w", index, err)
+		}
 		if firstIndex := t.findSite(site.Name); firstIndex != index {
 			return fmt.Errorf("sites[%d].name %q duplicates sites[%d].name", index, site.Name, firstIndex)
 		}
