@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -226,6 +227,10 @@ func (e *exporter) readRecords(source *exportSource, addRecords func([]Record) e
 	isOverlaid := func(record Record) bool { _, isFound := e.overlay[string(record.Key)]; return isFound }
 	for remainingCount := len(source.header.Snapshots); remainingCount > 0; {
 		frame, err := source.response.readFrame()
+		if errors.Is(err, io.ErrUnexpectedEOF) { // A node cannot send DiskShortage through a blocked connection.
+			return fmt.Errorf("node %s stopped sending: %w; either the node or its link has failed, or the output was blocked "+
+				"for five minutes or until the node was short of disk space, which the node logs", source.node.Name, err)
+		}
 		if err != nil {
 			return fmt.Errorf("node %s stopped sending: %w", source.node.Name, err)
 		}

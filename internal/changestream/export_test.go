@@ -65,12 +65,20 @@ func TestExportNamesDiskShortage(t *testing.T) {
 	require.ErrorContains(t, err, "node a-0: the node is short of disk space")
 }
 
+func TestTruncatedExportNamesPossibleCauses(t *testing.T) {
+	_, err := scriptedNode{truncatesSnapshot: true}.connectClient(t).Export(t.Context(), "", func([]Record) error { return nil })
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	require.ErrorContains(t, err, "short of disk space")
+}
+
 // scriptedNode is a sole voter, whose snapshot has the time 30.
 type scriptedNode struct {
 	records []Record
 	changes []Change
 	// refusals accompany the records.
 	refusals []Refusal
+	// truncatesSnapshot closes the connection after the first frame of a snapshot response.
+	truncatesSnapshot bool
 }
 
 func (n scriptedNode) connectClient(t *testing.T) *Client {
@@ -90,6 +98,10 @@ func (n scriptedNode) connectClient(t *testing.T) *Client {
 			data := frame.AppendTo(nil)
 			_, err := writer.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(data))), data...))
 			assert.NoError(t, err)
+			if n.truncatesSnapshot && request.URL.Path == SnapshotPath {
+				assert.NoError(t, http.NewResponseController(writer).Flush())
+				panic(http.ErrAbortHandler)
+			}
 		}
 		assert.NoError(t, http.NewResponseController(writer).Flush())
 		<-request.Context().Done()
