@@ -120,6 +120,9 @@ func (c *keyspaceSetCommand) getTarget(cluster *topology.Cluster) (*topology.Clu
 	next := *cluster.GetKeyspace(id)
 	if len(c.Sites) > 0 {
 		next.Sites = c.Sites
+		if err := cluster.CheckKeyspaceSiteCount(next); err != nil {
+			return nil, err
+		}
 	}
 	if len(c.VoterSites) > 0 {
 		next.VoterSites = c.VoterSites

@@ -74,3 +74,7 @@ The first attempts to reproduce the forwarder's case passed: they restarted the 
 **A sixth round** let only one of two paused neighbors learn of the pause. That one rejects deadlines that refer to its earlier samples. But its elapsed clock does not jump, so the other saw nothing in the next sample,
 and resent a timed-out write with a valid deadline (`paused-origin-outlasts-paused-leader`). Lease replies within a site now carry the sender's last resume, and a write from before it waits for the echo of another site.
 Expiring all of the receiver's writes instead would have failed them whenever a neighbor alone is paused.
+
+**A keyspace of one site** had the same fault, because its engine exchanges no messages with other sites (`TestPauseOfKeyspaceSiteKeepsWriteOrder`). `init`, `keyspace create` and `keyspace set` now refuse that choice.
+A removal or a recovery can still leave one site, since refusing those would stop the keyspace. While such a site is cut off, a pause of all its nodes changes no clock reading or message that they see, so nothing can detect it.
+While it is connected, the global engine's clock samples could; that is not built, and the guarantees state the assumption.

@@ -38,6 +38,11 @@ func (f *File) addKeyspaces(cluster *topology.Cluster) (*topology.Cluster, error
 	for _, entry := range f.Keyspaces {
 		keyspaces = append(keyspaces, topology.Keyspace{Name: entry.Name, Prefix: entry.Prefix, Sites: entry.Sites, VoterSites: entry.VoterSites, AllowsForwarding: entry.AllowsForwarding})
 	}
+	for _, keyspace := range keyspaces {
+		if err := cluster.CheckKeyspaceSiteCount(keyspace); err != nil {
+			return nil, err
+		}
+	}
 	return cluster.WithKeyspaces(keyspaces)
 }
 

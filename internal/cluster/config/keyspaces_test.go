@@ -24,8 +24,8 @@ func TestEditedKeyspacesStopANode(t *testing.T) {
 		require.NoError(t, err)
 		return built
 	}
-	stored := build("india=in:@a").Cluster
-	for _, edited := range []*Config{build(), build("india=ind:@a"), build("india=in:@b"), build("india=in:@a", "europe=eu:@a")} {
+	stored := build("india=in:@a,b").Cluster
+	for _, edited := range []*Config{build(), build("india=ind:@a,b"), build("india=in:@b,a"), build("india=in:@a,b", "europe=eu:@a,b")} {
 		_, _, err := edited.SelectCluster(stored)
 		require.ErrorContains(t, err, "only leasekv keyspace can change them")
 	}
@@ -34,6 +34,20 @@ func TestEditedKeyspacesStopANode(t *testing.T) {
 	selected, _, err := build().SelectCluster(stored) // The file is from before leasekv keyspace create.
 	require.NoError(t, err)
 	require.Same(t, stored, selected)
+}
+
+func TestKeyspaceOfOneSiteIsRefused(t *testing.T) {
+	const expected = `keyspace "india" has only site "a", expected at least 2 sites`
+	file := NewFile()
+	file.RangeCount = 4
+	file.AddSite(topology.Site{Name: "a", IsVoter: true}, []string{"127.0.0.1"}, NewPorts(7000))
+	file.AddSite(topology.Site{Name: "b"}, []string{"127.0.0.1"}, NewPorts(7000))
+	built, err := file.Build()
+	require.NoError(t, err)
+	require.EqualError(t, built.Cluster.CheckNewKeyspace(topology.Keyspace{Name: "india", Prefix: "in:", Sites: []string{"a"}}), expected)
+	file.Keyspaces = []KeyspaceEntry{{Name: "india", Prefix: "in:", Sites: []string{"a"}}}
+	_, err = file.Build()
+	require.ErrorContains(t, err, expected)
 }
 
 func FuzzParseKeyspace(f *testing.F) {

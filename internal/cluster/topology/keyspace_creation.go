@@ -55,8 +55,19 @@ func (c *Cluster) CheckNewKeyspace(keyspace Keyspace) error {
 	if c.Reservation != nil && c.Reservation.Prefix != keyspace.Prefix {
 		return fmt.Errorf("a keyspace with prefix %q is being created; repeat that command, or run leasekv keyspace cancel", c.Reservation.Prefix)
 	}
-	_, err := c.WithKeyspaces(append(slices.Clip(c.Keyspaces), keyspace))
-	return err
+	if _, err := c.WithKeyspaces(append(slices.Clip(c.Keyspaces), keyspace)); err != nil {
+		return err
+	}
+	return c.CheckKeyspaceSiteCount(keyspace)
+}
+
+// CheckKeyspaceSiteCount refuses a choice of one site, since only another site's clock reveals a pause of a host (rule R5).
+// It is no invariant, because the loss of its other sites must not stop a keyspace.
+func (c *Cluster) CheckKeyspaceSiteCount(keyspace Keyspace) error {
+	if len(keyspace.Sites) == 1 && len(c.Sites) > 1 {
+		return fmt.Errorf("keyspace %q has only site %q, expected at least 2 sites", keyspace.Name, keyspace.Sites[0])
+	}
+	return nil
 }
 
 // ReservePrefix keeps a reservation that the prefix already has.

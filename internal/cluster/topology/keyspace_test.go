@@ -95,7 +95,7 @@ func TestRemovalsKeepTheVotersOfKeyspaceAmongItsSites(t *testing.T) {
 }
 
 func TestKeyspaceIsAddedOnlyUnderTheReservationThatWasSearched(t *testing.T) {
-	keyspace := Keyspace{Name: "europe", Prefix: "eu:", Sites: []string{"s0"}, VoterSites: []string{"s0"}}
+	keyspace := Keyspace{Name: "europe", Prefix: "eu:", Sites: []string{"s0", "s1"}, VoterSites: []string{"s0"}}
 	searched := requireCluster(t)(buildRegionalCluster(t).ReservePrefix(keyspace, "first"))
 	_, err := searched.ReservePrefix(Keyspace{Name: "other", Prefix: "x", Sites: keyspace.Sites}, "other")
 	require.ErrorContains(t, err, `prefix "eu:" is being created`)
