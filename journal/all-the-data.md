@@ -9,7 +9,7 @@ One machine cannot answer it. A compressed copy takes over 200 GB, and the 32-co
 
 **The smallest cluster.** A borrowed machine has 24 GB of free disk, and a node needs 1.6 times its data and 2 GB more. One node on this machine took 1.3 KB of that for each key, so a machine holds about 14 million keys with a margin.
 `copies_per_site` applies to every site, and hedging at the edge site needs two, so each of the four sites takes 43 machines. Two cores suffice for a node's share of the load.
-Three generators of four cores at each site, and one machine for the export, make 185 machines and 400 cores.
+Three generators of four cores at each site, and one machine for the export, make 185 machines and 400 cores. The run took 70 minutes.
 
 That share, 16.5 million keys in one node, took 13.7 GiB and 3.2 GiB of resident memory, and served 1.6 s after a crash. Its values shrank only 2.8 times: the sampler took the first key of each hash tag,
 so a load by `MSET` trained on freeze records alone. 1834c837 fixed that, but the cluster was loaded before it, so its sizes are those of 2.8 times.
@@ -42,6 +42,15 @@ A copy count for each site would have saved 60 machines.
 
 A profile of two voters at the uniform peak: system calls 21%, compression 14% (a third of it inside the engine, and nearly half in the encoder's reset to the dictionary), decompression 8%, allocation 9%.
 None of these was worked on.
+
+## The read-back
+
+`bench verify --site` reads only the cards whose home is that site, so 24 parts at each of the four sites cover every key once. All 96 parts ended without a violation. The restarted voter and the replaced node were also
+compared with their site's other copy, for the half of their keys that the slot map gives them.
+
+With 18 parts at once in each site, 25 parts failed: one read got no answer for 60 s. `verify` reads in a closed loop, at ten times the peak's rate and mostly from disk. A node with much steal was then excluded again and again,
+and the retries reached nodes that had to forward them. One slow node failed 7 more parts at the edge site on the second attempt, so those cards were read at voter sites. No write was running.
+Whether a read overload of one node should fail reads for that long, with a second copy in the site, is open.
 
 **Not answered:** whether the check limit holds with this data on dedicated CPUs. The export covered a tenth of the keys, since all of them would have taken over an hour through one machine's tunnel. Its content was counted, not compared.
 Only the Raft log was on the device that drops unsynced writes in a power loss.
