@@ -93,5 +93,7 @@ These were tried on later builds:
 
 ## Renewals after a burst at the leader
 
-`renewal-after-burst-at-leader` showed on real processes in 10 of 10 runs at f493cfbf, and in 2 of 3 at fd0cbfc4. At ae170322 the rounds that were run passed, and so did those without the burst. The cause is not traced.
+`renewal-after-burst-at-leader` showed on real processes in 10 of 10 runs at f493cfbf, and in 2 of 3 at fd0cbfc4. At ae170322 the rounds that were run passed, and so did those without the burst.
 Since ae170322 a write of the leader's own client waits for an echo (rule R5), which is 300 ms here, and the reply came 0.5 s after the deadline instead of before it.
+In `TestRenewalAfterBurstAtLeaderFindsItsKey` the leader evaluates the renewal 354 ms before the deadline, with the right arrival time, but `applySeals` finds a seal of the record in the entries after the loaded index.
+So a seal was appended while the renewal waited. Why `limitExpiryTime` did not prevent that is not traced.
