@@ -89,6 +89,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [The rates of SCAN, copies and loads](bulk-rates.md)
 - [The change stream](change-stream.md)
 - [Backup, restore and import](backup.md)
+- [Encrypted backups](encrypted-backups.md)
 - [Ambiguous CSV](csv-import.md)
 
 ## Network

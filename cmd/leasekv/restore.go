@@ -21,6 +21,7 @@ type restoreCommand struct {
 	Overwrites     bool      `name:"overwrite" help:"Replace the matching keys that differ, and delete those that did not exist at that time."`
 	IsDryRun       bool      `name:"dry-run" help:"List what --overwrite would change, and write nothing."`
 	CheckpointPath string    `name:"checkpoint-file" placeholder:"FILE" help:"Record the start here, so that a second run keeps the writes made since the first began. A complete restore deletes it (default: a file in the user's cache directory)."`
+	identityFlags
 	bulkWriteFlags
 	resultFlags
 }
@@ -28,6 +29,10 @@ type restoreCommand struct {
 func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 	if c.Match == "" { // As from an unset variable of a script.
 		return errors.New("--match is empty; omit it to restore all keys")
+	}
+	identities, err := c.loadIdentities()
+	if err != nil {
+		return err
 	}
 	store, options, client, err := c.openBackupAndCluster(ctx, c.Location)
 	if err != nil {
@@ -42,7 +47,7 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 		outcomeOutput = os.Stderr
 	}
 	job := &backup.RestoreJob{
-		Cluster: client, Store: store, Time: c.Time, Match: c.Match, Overwrites: c.Overwrites, IsDryRun: c.IsDryRun, IsKeyspaceNamed: c.Keyspace != "",
+		Cluster: client, Store: store, Identities: identities, Time: c.Time, Match: c.Match, Overwrites: c.Overwrites, IsDryRun: c.IsDryRun, IsKeyspaceNamed: c.Keyspace != "",
 		NodeCount: len(options.Config.Cluster.GetSiteNodes(client.GetSite())),
 		ConnectWriter: func(ctx context.Context) (bulk.Submitter, error) {
 			if err := checkpoint.takeOverFile(); err != nil {

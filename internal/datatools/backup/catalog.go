@@ -68,7 +68,7 @@ func openCatalog(ctx context.Context, store objectstore.Store) (*catalog, error)
 func loadPages(ctx context.Context, store objectstore.Store, m *manifest) (*catalog, error) {
 	pages := make([][]segment, len(m.Pages))
 	err := runConcurrently(ctx, len(pages), transferCount, func(ctx context.Context, index int) error {
-		return readObject(ctx, store, m.Pages[index], func(content []byte) error { return json.Unmarshal(content, &pages[index]) })
+		return readObject(ctx, store, m.Pages[index], Identities{}, func(content []byte) error { return json.Unmarshal(content, &pages[index]) })
 	})
 	return &catalog{m, store, append(slices.Concat(pages...), m.Segments...)}, err
 }
@@ -109,10 +109,11 @@ func (m *manifest) flushSegments(ctx context.Context, objects *objectWriter) err
 	return err
 }
 
+// writePage never encrypts: a page has no key or value, and a CreateJob must read it without an identity.
 func (w *objectWriter) writePage(ctx context.Context, segments []segment) (objectReference, error) {
 	content, err := json.Marshal(segments)
 	if err != nil {
 		return objectReference{}, err
 	}
-	return w.writeObject(ctx, "page", content)
+	return w.writeObject(ctx, "page", content, Recipients{})
 }

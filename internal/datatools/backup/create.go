@@ -42,8 +42,9 @@ type Cluster interface {
 
 // CreateJob starts a backup, or adds what has changed since its last commit.
 type CreateJob struct {
-	Cluster Cluster
-	Store   objectstore.Store
+	Cluster    Cluster
+	Store      objectstore.Store
+	Recipients Recipients
 	// Follows continues until the context ends.
 	Follows       bool
 	ReportWarning func(message string)
@@ -161,6 +162,9 @@ func (j *CreateJob) takeOverBackup(ctx context.Context, runID string) (*manifest
 			if m.GetRegionalName() != "" {
 				m.FormatVersion = keyspaceFormatVersion
 			}
+			if m.RecipientFingerprints = j.Recipients.fingerprints; m.isEncrypted() {
+				m.FormatVersion = encryptedFormatVersion
+			}
 		}
 		// Both times have passed, and the run covers its target time.
 		m.FirstExactTime = cmp.Or(m.FirstExactTime, min(getLatestTime(present), changestream.Time(j.targetTime.Load())))
@@ -190,12 +194,12 @@ func (j *CreateJob) checkSource(m *manifest) error {
 	if patterns := j.Cluster.GetKeyPatterns(); !slices.Equal(m.KeyPatterns, patterns) {
 		return fmt.Errorf("the backup has %s, but the user reads %s; use another location", describeKeys(m.KeyPatterns), describeKeys(patterns))
 	}
-	return nil
+	return m.checkRecipients(j.Recipients)
 }
 
 func (j *CreateJob) recordStream(ctx context.Context, usesCursor bool) error {
 	j.Progress.beginStep("reading the cluster", 0)
-	objects := newObjectWriter(j.Store, createRun)
+	objects := newObjectWriter(j.Store, j.Recipients, createRun)
 	m, err := j.takeOverBackup(ctx, objects.runID)
 	if err != nil {
 		return err

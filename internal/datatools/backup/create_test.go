@@ -20,7 +20,7 @@ import (
 
 func requireKeyCount(t *testing.T, store objectstore.Store, expected int) {
 	t.Helper()
-	verification, err := Verify(t.Context(), store, new(Progress))
+	verification, err := Verify(t.Context(), store, Identities{}, new(Progress))
 	require.NoError(t, err)
 	require.EqualValues(t, expected, verification.KeyCount)
 }
@@ -38,7 +38,7 @@ func TestInterruptedBackupIsRefusedAndResumes(t *testing.T) {
 	waitForManifest(t, store, func(m *manifest) bool { return m.LastSequence == pageFileCount })
 	cancel(errInjected)
 	require.ErrorIs(t, <-result, errInjected)
-	_, err := Verify(t.Context(), store, new(Progress))
+	_, err := Verify(t.Context(), store, Identities{}, new(Progress))
 	require.ErrorContains(t, err, "incomplete")
 	_, err = newModelCluster(1).newRestoreJob(store, t.FailNow).Run(t.Context())
 	require.ErrorContains(t, err, "incomplete")
@@ -98,7 +98,7 @@ func TestFollowerContinuesBesideOtherRunsAndCoversItsStop(t *testing.T) {
 	cutoff := source.setValues("b", "1")
 	source.createBackup(t, store)
 	waitForTime(source.setValues("c", "1"))
-	summary, err := Prune(t.Context(), store, cutoff.ConvertToTime(), new(Progress))
+	summary, err := Prune(t.Context(), store, Identities{}, Recipients{}, cutoff.ConvertToTime(), new(Progress))
 	require.NoError(t, err)
 	require.Equal(t, cutoff.ConvertToTime(), summary.Intervals[0].From)
 	source.setValues("d", "1")
@@ -116,7 +116,7 @@ func TestPruneDeletesOldVersions(t *testing.T) {
 		before = source.createBackup(t, store)
 	}
 	require.Equal(t, 6, before.FileCount)
-	after, err := Prune(t.Context(), store, time.Now(), new(Progress))
+	after, err := Prune(t.Context(), store, Identities{}, Recipients{}, time.Now(), new(Progress))
 	require.NoError(t, err)
 	require.Equal(t, []Interval{{before.Intervals[0].To, before.Intervals[0].To}}, after.Intervals)
 	require.Len(t, store.objects, 4, "the manifest, one page and two data files")
@@ -148,7 +148,7 @@ func TestDamageToAnyObjectIsRefusedBeforeWrites(t *testing.T) {
 	source, store := newModelCluster(2), newMemoryStore()
 	source.setValues("a", "1", "b", "2")
 	source.createBackup(t, store)
-	_, err := Prune(t.Context(), store, time.Now(), new(Progress))
+	_, err := Prune(t.Context(), store, Identities{}, Recipients{}, time.Now(), new(Progress))
 	require.NoError(t, err)
 	source.setValues("c", "3")
 	source.createBackup(t, store)
@@ -159,7 +159,7 @@ func TestDamageToAnyObjectIsRefusedBeforeWrites(t *testing.T) {
 			if store.objects[name] = damaged; damaged == nil {
 				delete(store.objects, name)
 			}
-			_, verifyErr := Verify(t.Context(), store, new(Progress))
+			_, verifyErr := Verify(t.Context(), store, Identities{}, new(Progress))
 			report, restoreErr := newModelCluster(1).newRestoreJob(store, t.FailNow).Run(t.Context())
 			require.Nil(t, report)
 			require.Regexp(t, "damaged.*"+name+"|has no backup", verifyErr)
@@ -170,10 +170,10 @@ func TestDamageToAnyObjectIsRefusedBeforeWrites(t *testing.T) {
 }
 
 func TestLaterFormatVersionIsRefused(t *testing.T) {
-	content, err := (&manifest{FormatVersion: keyspaceFormatVersion + 1}).encodeContent()
+	content, err := (&manifest{FormatVersion: encryptedFormatVersion + 1}).encodeContent()
 	require.NoError(t, err)
 	_, err = decodeManifest(content)
-	require.ErrorContains(t, err, "format version 4")
+	require.ErrorContains(t, err, "format version 5")
 }
 
 func FuzzDecodeRecords(f *testing.F) {
@@ -210,7 +210,7 @@ func TestCreateStartsWhilePruneReplacesThePages(t *testing.T) {
 	source.setValues("a", "1")
 	source.createBackup(t, store)
 	pruneErr := errors.New("no page was read")
-	source.createBackup(t, interruptedStore{store, sync.OnceFunc(func() { _, pruneErr = Prune(t.Context(), store, time.Now(), new(Progress)) })})
+	source.createBackup(t, interruptedStore{store, sync.OnceFunc(func() { _, pruneErr = Prune(t.Context(), store, Identities{}, Recipients{}, time.Now(), new(Progress)) })})
 	require.NoError(t, pruneErr)
 	requireKeyCount(t, store, 1)
 }

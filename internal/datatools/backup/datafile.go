@@ -8,7 +8,6 @@ import (
 
 	"github.com/leasekv/leasekv/internal/base/wire"
 	"github.com/leasekv/leasekv/internal/changestream"
-	"github.com/leasekv/leasekv/internal/datatools/objectstore"
 	"github.com/leasekv/leasekv/internal/redis/hashvalue"
 	"github.com/leasekv/leasekv/internal/storage"
 )
@@ -63,8 +62,8 @@ type dataFile struct {
 // recordVisitor receives a record, which is valid during the call, and its index in the file.
 type recordVisitor func(index int, record storedRecord) error
 
-func (f *dataFile) visitRecords(ctx context.Context, store objectstore.Store, visitRecord recordVisitor) error {
-	return readObject(ctx, store, f.objectReference, func(content []byte) error { return f.decodeRecords(content, visitRecord) })
+func (r *stateReader) visitRecords(ctx context.Context, f *dataFile, visitRecord recordVisitor) error {
+	return readObject(ctx, r.catalog.store, f.objectReference, r.identities, func(content []byte) error { return f.decodeRecords(content, visitRecord) })
 }
 
 func (f *dataFile) decodeRecords(content []byte, visitRecord recordVisitor) error {
@@ -144,7 +143,7 @@ func (b *segmentBuilder) finishFile() {
 	b.Files, b.content, b.recordCount, b.hasHash = append(b.Files, file), nil, 0, false
 	u.group.Go(func() (err error) {
 		defer bufferPool.Put(content)
-		if file.objectReference, err = u.writeObject(u.ctx, "data", *content); err == nil {
+		if file.objectReference, err = u.writeObject(u.ctx, "data", *content, u.recipients); err == nil {
 			close(file.stored)
 		}
 		return err

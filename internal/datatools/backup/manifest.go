@@ -22,7 +22,9 @@ const (
 	formatVersion, hashFormatVersion = 1, 2
 	// keyspaceFormatVersion marks a backup of a regional keyspace, whose keys an earlier release would restore to every site.
 	keyspaceFormatVersion = 3
-	manifestName          = "manifest"
+	// encryptedFormatVersion marks an encrypted backup, to which an earlier release would add plaintext.
+	encryptedFormatVersion = 4
+	manifestName           = "manifest"
 )
 
 // ErrDamaged marks an object that is missing, or differs from what was written.
@@ -55,7 +57,9 @@ type manifest struct {
 	KeyPatterns []string `json:"key_patterns,omitempty"`
 	// The backup also says nothing of the keys outside Coverage.
 	changestream.Coverage
-	Windows []window `json:"windows"`
+	// RecipientFingerprints are those of the Recipients of every data file, or empty if none is encrypted.
+	RecipientFingerprints []string `json:"recipients_sha256,omitempty"`
+	Windows               []window `json:"windows"`
 	// The catalog is the segments of Pages, followed by Segments.
 	Pages        []objectReference `json:"pages"`
 	Segments     []segment         `json:"segments"`
@@ -90,8 +94,8 @@ func decodeManifest(content []byte) (*manifest, error) {
 	}
 	m := new(manifest)
 	err := json.Unmarshal(document, m)
-	if m.FormatVersion < formatVersion || m.FormatVersion > keyspaceFormatVersion {
-		return nil, refusalError{fmt.Errorf("the backup has format version %d, and this release reads versions %d to %d", m.FormatVersion, formatVersion, keyspaceFormatVersion)}
+	if m.FormatVersion < formatVersion || m.FormatVersion > encryptedFormatVersion {
+		return nil, refusalError{fmt.Errorf("the backup has format version %d, and this release reads versions %d to %d", m.FormatVersion, formatVersion, encryptedFormatVersion)}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, manifestName, err)

@@ -33,7 +33,7 @@ func TestCreateAndPruneRefuseMissingDataFile(t *testing.T) {
 	_, err := source.newCreateJob(store).Run(t.Context())
 	require.ErrorIs(t, err, ErrDamaged)
 	require.ErrorContains(t, err, ".data is missing")
-	_, err = Prune(t.Context(), store, time.UnixMilli(1), new(Progress))
+	_, err = Prune(t.Context(), store, Identities{}, Recipients{}, time.UnixMilli(1), new(Progress))
 	require.ErrorIs(t, err, ErrDamaged)
 
 	delete(intact, manifestName)
@@ -94,7 +94,7 @@ func TestUnlistedOrPrunedFileIsNotMissing(t *testing.T) {
 		source.createBackup(t, store)
 	}
 	pruneErr := errInjected
-	source.createBackup(t, laggingStore{store, sync.OnceFunc(func() { _, pruneErr = Prune(t.Context(), store, time.Now(), new(Progress)) })})
+	source.createBackup(t, laggingStore{store, sync.OnceFunc(func() { _, pruneErr = Prune(t.Context(), store, Identities{}, Recipients{}, time.Now(), new(Progress)) })})
 	require.NoError(t, pruneErr)
 	requireKeyCount(t, store, 1)
 }

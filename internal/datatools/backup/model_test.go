@@ -47,7 +47,7 @@ func checkRandomHistory(t *testing.T, random *rand.Rand) {
 		store.remainingWriteCount, store.appliesFailedWrite, store.repeatsUpdates = random.IntN(20), random.IntN(2) == 0, random.IntN(2) == 0
 		_, err := source.newCreateJob(store).Run(t.Context())
 		if err == nil && random.IntN(4) == 0 {
-			_, err = Prune(t.Context(), store, (source.now - changestream.Time(random.IntN(100))).ConvertToTime(), new(Progress))
+			_, err = Prune(t.Context(), store, Identities{}, Recipients{}, (source.now - changestream.Time(random.IntN(100))).ConvertToTime(), new(Progress))
 		}
 		if !errors.Is(err, errInjected) {
 			require.NoError(t, err)
@@ -56,7 +56,7 @@ func checkRandomHistory(t *testing.T, random *rand.Rand) {
 	store.remainingWriteCount = 0
 	lastWriteTime := source.setValues("last", "1")
 	source.createBackup(t, store)
-	verification, err := Verify(t.Context(), store, new(Progress))
+	verification, err := Verify(t.Context(), store, Identities{}, new(Progress))
 	require.NoError(t, err)
 	latestTime := convertTime(verification.Intervals[len(verification.Intervals)-1].To)
 	require.GreaterOrEqual(t, latestTime, lastWriteTime)

@@ -59,38 +59,56 @@ func computeChecksum(content []byte) string { return fmt.Sprintf("%x", sha256.Su
 // objectWriter gives the objects of one run unique names.
 type objectWriter struct {
 	store       objectstore.Store
+	recipients  Recipients
 	runID       string
 	objectCount atomic.Int64
 }
 
-func newObjectWriter(store objectstore.Store, kind runKind) *objectWriter {
-	return &objectWriter{store: store, runID: string(kind) + "-" + rand.Text()}
+func newObjectWriter(store objectstore.Store, recipients Recipients, kind runKind) *objectWriter {
+	return &objectWriter{store: store, recipients: recipients, runID: string(kind) + "-" + rand.Text()}
 }
 
-func (w *objectWriter) writeObject(ctx context.Context, extension string, content []byte) (objectReference, error) {
+// writeObject compresses content, and then encrypts it if there are recipients.
+func (w *objectWriter) writeObject(ctx context.Context, extension string, content []byte, recipients Recipients) (_ objectReference, err error) {
 	buffer := bufferPool.Get().(*[]byte)
 	defer bufferPool.Put(buffer)
 	*buffer = compressor.EncodeAll(content, (*buffer)[:0])
+	if len(recipients.keys) > 0 {
+		encrypted := bufferPool.Get().(*[]byte)
+		defer bufferPool.Put(encrypted)
+		if *encrypted, err = recipients.appendCiphertext((*encrypted)[:0], *buffer); err != nil {
+			return objectReference{}, err
+		}
+		buffer, extension = encrypted, extension+".age"
+	}
 	name := fmt.Sprintf("%s-%d.%s", w.runID, w.objectCount.Add(1), extension)
 	return objectReference{name, int64(len(*buffer)), computeChecksum(*buffer)}, w.store.PutObject(ctx, name, *buffer)
 }
 
-// readObject verifies an object, and passes its content, which is valid during the call, to useContent.
-func readObject(ctx context.Context, store objectstore.Store, reference objectReference, useContent func([]byte) error) error {
-	compressed, err := store.GetObject(ctx, reference.Name)
+// readObject verifies an object, decrypts it if there are identities, and passes its content, which is valid during the call, to useContent.
+func readObject(ctx context.Context, store objectstore.Store, reference objectReference, identities Identities, useContent func([]byte) error) error {
+	content, err := store.GetObject(ctx, reference.Name)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("%w, or is being pruned: %s is missing", ErrDamaged, reference.Name)
 	case err != nil:
 		return err
-	case int64(len(compressed)) != reference.Size:
-		return fmt.Errorf("%w: %s has %d bytes, expected %d", ErrDamaged, reference.Name, len(compressed), reference.Size)
-	case computeChecksum(compressed) != reference.Checksum:
+	case int64(len(content)) != reference.Size:
+		return fmt.Errorf("%w: %s has %d bytes, expected %d", ErrDamaged, reference.Name, len(content), reference.Size)
+	case computeChecksum(content) != reference.Checksum:
 		return fmt.Errorf("%w: %s has a wrong checksum", ErrDamaged, reference.Name)
+	}
+	if len(identities.keys) > 0 {
+		decrypted := bufferPool.Get().(*[]byte)
+		defer bufferPool.Put(decrypted)
+		if *decrypted, err = identities.appendPlaintext((*decrypted)[:0], content); err != nil {
+			return fmt.Errorf("%w: %s cannot be decrypted: %w", ErrDamaged, reference.Name, err)
+		}
+		content = *decrypted
 	}
 	buffer := bufferPool.Get().(*[]byte)
 	defer bufferPool.Put(buffer)
-	if *buffer, err = decompressor.DecodeAll(compressed, (*buffer)[:0]); err != nil {
+	if *buffer, err = decompressor.DecodeAll(content, (*buffer)[:0]); err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrDamaged, reference.Name, err)
 	}
 	return useContent(*buffer)

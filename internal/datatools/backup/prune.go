@@ -12,11 +12,11 @@ import (
 )
 
 // Prune removes the times before cutoff, except for the latest, by merging their segments into a base segment.
-// It may run beside a CreateJob, which only appends to the catalog.
-func Prune(ctx context.Context, store objectstore.Store, cutoff time.Time, progress *Progress) (Summary, error) {
+// It may run beside a CreateJob, which only appends to the catalog. An encrypted backup needs identities and recipients.
+func Prune(ctx context.Context, store objectstore.Store, identities Identities, recipients Recipients, cutoff time.Time, progress *Progress) (Summary, error) {
 	progress.beginStep("reading the catalog", 0)
-	objects := newObjectWriter(store, pruneRun)
-	old, err := takeOverPruning(ctx, objects)
+	objects := newObjectWriter(store, recipients, pruneRun)
+	old, err := takeOverPruning(ctx, objects, identities)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -24,7 +24,7 @@ func Prune(ctx context.Context, store objectstore.Store, cutoff time.Time, progr
 	if err != nil || point.time == convertTime(old.Windows[0].From) {
 		return old.buildSummary(), err
 	}
-	base, err := writeBase(ctx, objects, old, point, progress)
+	base, err := writeBase(ctx, objects, identities, old, point, progress)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -41,7 +41,7 @@ func Prune(ctx context.Context, store objectstore.Store, cutoff time.Time, progr
 }
 
 // takeOverPruning fences off the earlier runs, and deletes what they have not committed. All segments of the result are in pages.
-func takeOverPruning(ctx context.Context, objects *objectWriter) (*catalog, error) {
+func takeOverPruning(ctx context.Context, objects *objectWriter, identities Identities) (*catalog, error) {
 	if _, err := loadManifest(ctx, objects.store); err != nil { // updateManifest would create one.
 		return nil, err
 	}
@@ -50,6 +50,9 @@ func takeOverPruning(ctx context.Context, objects *objectWriter) (*catalog, erro
 		return nil, err
 	}
 	m, err := updateManifest(ctx, objects.store, func(m *manifest) error {
+		if err := cmp.Or(m.checkIdentities(identities), m.checkRecipients(objects.recipients)); err != nil {
+			return err
+		}
 		if m.Pruner = objects.runID; len(m.Segments) == 0 {
 			return nil
 		}
@@ -79,8 +82,8 @@ func (m *manifest) findOldestKeptPoint(cutoff time.Time) (restorePoint, error) {
 	return m.findPoint(time.Time{})
 }
 
-func writeBase(ctx context.Context, objects *objectWriter, old *catalog, point restorePoint, progress *Progress) (segment, error) {
-	state, err := newStateReader(ctx, old, point, progress)
+func writeBase(ctx context.Context, objects *objectWriter, identities Identities, old *catalog, point restorePoint, progress *Progress) (segment, error) {
+	state, err := newStateReader(ctx, old, identities, point, progress)
 	if err != nil {
 		return segment{}, err
 	}

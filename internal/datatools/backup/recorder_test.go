@@ -17,7 +17,7 @@ type scriptedRun struct {
 }
 
 func startScriptedRun(t *testing.T, cluster *modelCluster, store *memoryStore) scriptedRun {
-	job, objects := cluster.newCreateJob(store), newObjectWriter(store, createRun)
+	job, objects := cluster.newCreateJob(store), newObjectWriter(store, Recipients{}, createRun)
 	_, err := job.takeOverBackup(t.Context(), objects.runID)
 	require.NoError(t, err)
 	return scriptedRun{t, newRecorder(job, newUploader(t.Context(), objects))}
@@ -73,7 +73,7 @@ func TestBaseSupersedesEarlierChangeOfKeptSegment(t *testing.T) {
 	require.NoError(t, run.commitUpTo(20))
 	run.sendChange("third", 30)
 	require.NoError(t, run.commitUpTo(50))
-	_, err := Prune(t.Context(), store, time.UnixMilli(40), new(Progress))
+	_, err := Prune(t.Context(), store, Identities{}, Recipients{}, time.UnixMilli(40), new(Progress))
 	require.NoError(t, err)
 	requireLatestValue(t, store, "third")
 }

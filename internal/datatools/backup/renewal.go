@@ -20,7 +20,7 @@ func newRenewalMarker(change changestream.Change) storedRecord {
 func (r *stateReader) findRenewals(ctx context.Context, fileIndexes []int) error {
 	var mutex sync.Mutex
 	return runConcurrently(ctx, len(fileIndexes), transferCount, func(ctx context.Context, index int) error {
-		return r.files[fileIndexes[index]].visitRecords(ctx, r.catalog.store, func(recordIndex int, record storedRecord) error {
+		return r.visitRecords(ctx, r.files[fileIndexes[index]].dataFile, func(recordIndex int, record storedRecord) error {
 			if record.time == renewalMarkerTime && record.ExpiresAt <= r.point.time {
 				mutex.Lock()
 				defer mutex.Unlock()

@@ -32,7 +32,7 @@ func TestCutIncludesRenewalOfPassedDeadline(t *testing.T) {
 		target.requireValues(t, "hold", "1", "k", expected)
 	}
 	for _, cutoff := range []int64{10, 30, 35, 45} {
-		_, err := Prune(t.Context(), store, time.UnixMilli(cutoff), new(Progress))
+		_, err := Prune(t.Context(), store, Identities{}, Recipients{}, time.UnixMilli(cutoff), new(Progress))
 		require.NoError(t, err)
 		requireCut(max(cutoff, 30), "before the renewal")
 		requireCut(49, "before the renewal")

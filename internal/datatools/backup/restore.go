@@ -20,8 +20,9 @@ import (
 
 // RestoreJob makes the matching keys of a cluster what they were at one time. It leaves those that are written after it begins.
 type RestoreJob struct {
-	Cluster Cluster
-	Store   objectstore.Store
+	Cluster    Cluster
+	Store      objectstore.Store
+	Identities Identities
 	// ConnectWriter returns a writer that stops when ctx ends.
 	ConnectWriter func(ctx context.Context) (bulk.Submitter, error)
 	// Time is zero for the latest.
@@ -96,7 +97,7 @@ func (j *RestoreJob) Run(ctx context.Context) (_ *RestoreReport, err error) {
 }
 
 func (j *RestoreJob) restoreKeys(ctx context.Context) error {
-	state, err := openState(ctx, j.Store, j.Time, &j.Progress)
+	state, err := openState(ctx, j.Store, j.Identities, j.Time, &j.Progress)
 	if err != nil {
 		return err
 	}

@@ -67,9 +67,10 @@ type stateFile struct {
 // stateReader finds the keys of a backup at one point. Its first pass groups the keys and the addresses of all records in a
 // temporary file, without the values. The second reads the selected records, so its memory is two bits for each record.
 type stateReader struct {
-	catalog  *catalog
-	point    restorePoint
-	progress *Progress
+	catalog    *catalog
+	identities Identities
+	point      restorePoint
+	progress   *Progress
 	// A record whose deadline is at most expiryTime counts as a deletion.
 	expiryTime changestream.Time
 
@@ -83,9 +84,9 @@ type stateReader struct {
 	selectedCount    int64
 }
 
-func newStateReader(ctx context.Context, c *catalog, point restorePoint, progress *Progress) (_ *stateReader, err error) {
+func newStateReader(ctx context.Context, c *catalog, identities Identities, point restorePoint, progress *Progress) (_ *stateReader, err error) {
 	r := &stateReader{
-		catalog: c, point: point, progress: progress, expiryTime: point.time,
+		catalog: c, identities: identities, point: point, progress: progress, expiryTime: point.time,
 		snapshotAddresses: make(map[topology.RangeID]recordAddress), renewalAddresses: make(map[topology.RangeID]recordAddress), digestSeed: rand.Uint64(),
 	}
 	var spanningFileIndexes []int
@@ -154,7 +155,7 @@ func (r *stateReader) indexRecords(ctx context.Context, isMatch func(key []byte)
 	r.progress.beginStep("checking the backup", totalCount)
 	return runConcurrently(ctx, len(r.files), transferCount, func(ctx context.Context, fileIndex int) error {
 		defer r.progress.addRecords(r.files[fileIndex].RecordCount)
-		return r.files[fileIndex].visitRecords(ctx, r.catalog.store, func(recordIndex int, record storedRecord) error {
+		return r.visitRecords(ctx, r.files[fileIndex].dataFile, func(recordIndex int, record storedRecord) error {
 			address := newRecordAddress(fileIndex, recordIndex)
 			isInBase := record.time != 0 && record.time <= r.catalog.BaseTime
 			if !r.isInCut(record, address) || isInBase || record.IsUnchanged && r.isBeforeSnapshot(record.Key, address) || !isMatch(record.Key) {
@@ -220,7 +221,7 @@ func (r *stateReader) visitSelectedRecords(ctx context.Context, concurrency int,
 		if file.selectedRecords == nil {
 			return nil
 		}
-		return file.visitRecords(ctx, r.catalog.store, func(index int, record storedRecord) error {
+		return r.visitRecords(ctx, file.dataFile, func(index int, record storedRecord) error {
 			if !file.selectedRecords.hasBit(index) {
 				return nil
 			}

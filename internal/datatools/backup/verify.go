@@ -15,9 +15,10 @@ type Summary struct {
 	ClusterID   string   `json:"cluster_id"`
 	KeyPatterns []string `json:"key_patterns,omitempty"`
 	changestream.Coverage
-	FileCount int        `json:"file_count"`
-	Size      int64      `json:"size_bytes"`
-	Intervals []Interval `json:"restorable"`
+	IsEncrypted bool       `json:"encrypted"`
+	FileCount   int        `json:"file_count"`
+	Size        int64      `json:"size_bytes"`
+	Intervals   []Interval `json:"restorable"`
 }
 
 func (s Summary) String() string {
@@ -25,8 +26,12 @@ func (s Summary) String() string {
 	if len(s.Omitted) > 0 {
 		keys, omission = keys+" of keyspace "+s.GetName(), "it "+s.Describe()+"\n"
 	}
-	return fmt.Sprintf("backup of %s of cluster %s: %d files, %.1f MB\n%srestorable times:%s",
-		keys, s.ClusterID, s.FileCount, float64(s.Size)/1e6, omission, formatIntervals(s.Intervals))
+	kind := "backup"
+	if s.IsEncrypted {
+		kind = "encrypted backup"
+	}
+	return fmt.Sprintf("%s of %s of cluster %s: %d files, %.1f MB\n%srestorable times:%s",
+		kind, keys, s.ClusterID, s.FileCount, float64(s.Size)/1e6, omission, formatIntervals(s.Intervals))
 }
 
 func describeKeys(patterns []string) string {
@@ -37,7 +42,7 @@ func describeKeys(patterns []string) string {
 }
 
 func (c *catalog) buildSummary() Summary {
-	summary := Summary{ClusterID: topology.FormatID(c.ClusterID), KeyPatterns: c.KeyPatterns, Coverage: c.Coverage, Intervals: c.listIntervals()}
+	summary := Summary{ClusterID: topology.FormatID(c.ClusterID), KeyPatterns: c.KeyPatterns, Coverage: c.Coverage, IsEncrypted: c.isEncrypted(), Intervals: c.listIntervals()}
 	for _, reference := range c.listReferences() {
 		summary.FileCount++
 		summary.Size += reference.Size
@@ -57,9 +62,12 @@ func (v Verification) String() string {
 }
 
 // openState returns a reader of the backup at target, or at its latest time if that is zero. The caller must close it.
-func openState(ctx context.Context, store objectstore.Store, target time.Time, progress *Progress) (*stateReader, error) {
+func openState(ctx context.Context, store objectstore.Store, identities Identities, target time.Time, progress *Progress) (*stateReader, error) {
 	progress.beginStep("reading the catalog", 0)
 	c, err := openCatalog(ctx, store)
+	if err == nil {
+		err = c.checkIdentities(identities)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -67,12 +75,12 @@ func openState(ctx context.Context, store objectstore.Store, target time.Time, p
 	if err != nil {
 		return nil, err
 	}
-	return newStateReader(ctx, c, point, progress)
+	return newStateReader(ctx, c, identities, point, progress)
 }
 
 // Verify reads every file of a backup.
-func Verify(ctx context.Context, store objectstore.Store, progress *Progress) (result Verification, _ error) {
-	state, err := openState(ctx, store, time.Time{}, progress)
+func Verify(ctx context.Context, store objectstore.Store, identities Identities, progress *Progress) (result Verification, _ error) {
+	state, err := openState(ctx, store, identities, time.Time{}, progress)
 	if err != nil {
 		return result, err
 	}
@@ -85,7 +93,7 @@ func Verify(ctx context.Context, store objectstore.Store, progress *Progress) (r
 		laterFiles = append(laterFiles, next.Files...)
 	}
 	if err := runConcurrently(ctx, len(laterFiles), transferCount, func(ctx context.Context, index int) error {
-		return laterFiles[index].visitRecords(ctx, store, func(int, storedRecord) error { return nil })
+		return state.visitRecords(ctx, laterFiles[index], func(int, storedRecord) error { return nil })
 	}); err != nil {
 		return result, err
 	}

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
+	"math"
 
 	"github.com/leasekv/leasekv/internal/datatools/spill"
 )
@@ -19,7 +19,7 @@ type inputFile struct {
 	text      *bufio.Reader
 	isDecoded bool
 	// spool holds the decoded text of CSV that cannot be read twice.
-	spool     *os.File
+	spool     *spill.File
 	readBatch itemReader
 }
 
@@ -54,12 +54,11 @@ func (f *inputFile) checkAndSpoolRows(ctx context.Context) (err error) {
 	if f.spool, err = spill.CreateFile(); err != nil {
 		return err
 	}
-	if err := f.checkRows(ctx, bufio.NewReaderSize(io.TeeReader(f.text, f.spool), readBufferSize)); err != nil {
+	if err := f.checkRows(ctx, bufio.NewReaderSize(io.TeeReader(f.text, io.NewOffsetWriter(f.spool, 0)), readBufferSize)); err != nil {
 		return err
 	}
-	f.text.Reset(f.spool)
-	_, err = f.spool.Seek(0, io.SeekStart)
-	return err
+	f.text.Reset(io.NewSectionReader(f.spool, 0, math.MaxInt64))
+	return nil
 }
 
 func (f *inputFile) checkRows(ctx context.Context, text *bufio.Reader) error {

@@ -3,7 +3,6 @@ package spill
 import (
 	"bytes"
 	"math/rand/v2"
-	"os"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -19,7 +18,7 @@ const (
 // It is safe for concurrent use.
 type KeySet struct {
 	seed uint64
-	file *os.File
+	file *File
 
 	mutex      sync.RWMutex
 	hashCounts []int // By bucket.

@@ -2,11 +2,8 @@
 package spill
 
 import (
-	"errors"
-	"fmt"
 	"hash/maphash"
 	"math"
-	"os"
 	"slices"
 	"sync"
 
@@ -19,25 +16,6 @@ const (
 	// A larger partition is partitioned once more, which is enough for a table of 1 TiB.
 	defaultMaxPartitionSize = 16 << 20
 )
-
-// CreateFile returns a private file without a name, whose space is freed however the process ends.
-func CreateFile() (*os.File, error) {
-	file, err := os.CreateTemp("", "leasekv-")
-	if err != nil {
-		return nil, wrapFileError(err)
-	}
-	if err := os.Remove(file.Name()); err != nil {
-		return nil, errors.Join(wrapFileError(err), file.Close())
-	}
-	return file, nil
-}
-
-func wrapFileError(err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("temporary file (TMPDIR selects its directory): %w", err)
-}
 
 type blockLocation struct {
 	offset int64
@@ -56,7 +34,7 @@ type Table struct {
 	maxPartitionSize int
 
 	mutex      sync.Mutex
-	file       *os.File
+	file       *File
 	fileSize   int64
 	partitions [partitionCount]partition
 }

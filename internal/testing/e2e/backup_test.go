@@ -5,10 +5,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"filippo.io/age"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/datatools/backup"
@@ -34,7 +36,27 @@ func checkBackupRoundTrip(t *testing.T, location string) (target *devcluster.Clu
 	require.Contains(t, runDataCommand(t, target, "restore", "--from", location, "--dry-run"), "create \"added\" = \"1\"\n")
 	require.Contains(t, runDataCommand(t, target, "restore", "--from", location, "--overwrite"), "1 created, 0 replaced, 0 deleted, 500 unchanged")
 	requireExport(t, target, append(lines, addedLine)...)
+	checkEncryptedBackup(t, target, strings.TrimSuffix(location, "/")+"-encrypted")
+	requireExport(t, target, append(lines, addedLine)...)
 	return target
+}
+
+// checkEncryptedBackup overwrites the key "added", and restores it.
+func checkEncryptedBackup(t *testing.T, cluster *devcluster.Cluster, location string) {
+	identity, err := age.GenerateHybridIdentity()
+	require.NoError(t, err)
+	identityPath, recipientsPath := filepath.Join(t.TempDir(), "identity"), filepath.Join(t.TempDir(), "recipients")
+	require.NoError(t, os.WriteFile(identityPath, []byte(identity.String()), 0o600))
+	require.NoError(t, os.WriteFile(recipientsPath, []byte(identity.Recipient().String()), 0o600))
+	identityFlag, recipientsFlag := "--identity-file="+identityPath, "--recipients-file="+recipientsPath
+
+	startDataCommand(t, cluster, "", "backup", "create", "--to", location, "--recipients-file", "").requireFailure(t, "--recipients-file")
+	require.Contains(t, runDataCommand(t, cluster, "backup", "create", "--to", location, recipientsFlag), "encrypted backup")
+	importLines(t, cluster, formatRecordLine("added", "2", 0))
+	runDataCommand(t, cluster, "backup", "prune", "--from", location, "--keep", "0s", identityFlag, recipientsFlag)
+	require.True(t, runJSONCommand[backup.Verification](t, cluster, "backup", "verify", "--from", location, identityFlag).IsEncrypted)
+	startDataCommand(t, cluster, "", "restore", "--from", location, "--overwrite").requireFailure(t, "nothing was written", "--identity-file")
+	require.Contains(t, runDataCommand(t, cluster, "restore", "--from", location, "--overwrite", identityFlag), "0 created, 1 replaced")
 }
 
 func TestBackupInDirectory(t *testing.T) {
