@@ -40,7 +40,7 @@ type keyspaceState struct {
 func drawKeyspaceSettings(seed uint64) settings {
 	random, chosen := rand.New(rand.NewPCG(seed, 45)), drawSettings(seed)
 	chosen.keyspaceVoterCount, chosen.allowsForwarding = drawElement(random, 1, 2, 3, 3, 3, 3), random.IntN(3) == 0
-	siteCount := chosen.keyspaceVoterCount + random.IntN(2)
+	siteCount := drawKeyspaceSiteCount(random, chosen.keyspaceVoterCount)
 	for len(chosen.siteNodeCounts) <= siteCount {
 		chosen.siteNodeCounts = append(chosen.siteNodeCounts, 1)
 	}
@@ -52,6 +52,11 @@ func drawKeyspaceSettings(seed uint64) settings {
 	}
 	chosen.createsKeyspaceLater = random.IntN(3) == 0
 	return chosen
+}
+
+// drawKeyspaceSiteCount returns at least 2, because a keyspace with one site is refused.
+func drawKeyspaceSiteCount(random *rand.Rand, voterCount int) int {
+	return max(2, voterCount+random.IntN(2))
 }
 
 func (s *simulation) hasKeyspace() bool { return len(s.keyspaceSiteIndexes) > 0 }
@@ -195,7 +200,7 @@ var keyspaceChangeFault = faultKind{"keyspace change", func(s *simulation, _ *no
 	for _, index := range s.random.Perm(len(s.cluster.Sites)) {
 		sites = append(sites, s.cluster.Sites[index].Name)
 	}
-	s.changeKeyspace(sites[:min(len(sites), s.keyspaceVoterCount+s.random.IntN(2))])
+	s.changeKeyspace(sites[:min(len(sites), drawKeyspaceSiteCount(s.random, s.keyspaceVoterCount))])
 }}
 
 // changeKeyspace takes the steps to sites, of which the first ones vote, each once every node has completed the previous one.
