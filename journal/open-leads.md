@@ -90,10 +90,3 @@ These were tried on later builds:
 - `TestReadsThroughOneFault` and `TestFailoverTime` have little margin, and every engine change shifts their seeds.
 - Restore detection by preallocation is untested on ZFS and network file systems. No Go test covers its flag against `xfs_fsr`.
 - The last recorded histories omit the cluster client port, `node replace`, slow or full disks and old proxies. Most of their reports of G10, G11 and B5, and one of G9, are untraced: the CPUs were shared, and that checker misjudges voter changes and overlapping faults.
-
-## Renewals after a burst at the leader
-
-`renewal-after-burst-at-leader` showed on real processes in 10 of 10 runs at f493cfbf, and in 2 of 3 at fd0cbfc4. At ae170322 the rounds that were run passed, and so did those without the burst.
-Since ae170322 a write of the leader's own client waits for an echo (rule R5), which is 300 ms here, and the reply came 0.5 s after the deadline instead of before it.
-In `TestRenewalAfterBurstAtLeaderFindsItsKey` the leader evaluates the renewal 354 ms before the deadline, with the right arrival time, but `applySeals` finds a seal of the record in the entries after the loaded index.
-So a seal was appended while the renewal waited. Why `limitExpiryTime` did not prevent that is not traced.

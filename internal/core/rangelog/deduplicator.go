@@ -47,6 +47,14 @@ func (d *Deduplicator) getProgress(origin ProcessID) *originProgress {
 	return progress
 }
 
+// GetLastAccepted returns the last sequence of origin that is in the log or queued for it, or zero.
+func (d *Deduplicator) GetLastAccepted(origin ProcessID) uint64 {
+	if progress := d.origins[origin]; progress != nil {
+		return progress.accepted
+	}
+	return 0
+}
+
 // OrderRequest decides on a request that follows the sequence previous, and is not in the log up to afterIndex.
 // reserveCapacity is the admission policy, which can only turn an acceptance into a refusal.
 func (d *Deduplicator) OrderRequest(id RequestID, previous, afterIndex uint64, reserveCapacity func() bool) Verdict {

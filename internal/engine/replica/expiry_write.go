@@ -168,7 +168,7 @@ func (v *voter) sortProposalsByArrival() {
 // limitExpiryTime lowers until, the time up to which the leader seals or deletes, below every protected expiration time. It
 // returns zero after an election or a pause, until the origins have heard from this leader and resent their writes.
 func (v *voter) limitExpiryTime(until int64) int64 {
-	r, e := v.replica, v.replica.engine
+	e := v.replica.engine
 	wasPaused := e.maintenance.expiry.lastPauseAt != 0 && e.clock.now.Sub(e.maintenance.expiry.lastPauseAt) < e.timing.GetMaxRoundTrip() // No round trip is measured then.
 	if wasPaused || e.clock.now.Sub(v.leader.electedAt) < e.grants.maxHolderRoundTrip+e.timing.GetRenewalInterval() {
 		return 0
@@ -180,20 +180,36 @@ func (v *voter) limitExpiryTime(until int64) int64 {
 	for write := range v.leader.waiting.all.IterateWrites() {
 		protectExpiration(write.proposal)
 	}
-	if r.windowCount == 0 {
-		return until
+	return v.limitExpiryTimeByOwnWrites(until)
+}
+
+// limitExpiryTimeByOwnWrites covers every state of this node's own writes between their arrival and their acceptance: in the window,
+// held, forwarded, and sent to this node. They count as proposals whose records are not loaded.
+func (v *voter) limitExpiryTimeByOwnWrites(until int64) int64 {
+	r := v.replica
+	protectExpiration := func(op *operation) {
+		if op.replica == r && op.done != nil && op.request.IsConditionalWrite() && !op.request.Priority.IsBulk() {
+			until = min(until, getFirstProtectedTime(op.arrival)-1)
+		}
 	}
-	// The writes in this node's window count as proposals whose records are not loaded.
-	for _, arrivals := range r.windowPeer.window.queue.GetArrivals(policy.OrdinaryClass) {
-		for op := range arrivals.IterateWrites() {
-			first := getFirstProtectedTime(op.arrival)
-			if first > until {
-				break
-			}
-			if op.replica == r && op.request.IsConditionalWrite() {
-				until = first - 1
+	if r.windowCount > 0 {
+		for _, arrivals := range r.windowPeer.window.queue.GetArrivals(policy.OrdinaryClass) {
+			for op := range arrivals.IterateWrites() {
+				if getFirstProtectedTime(op.arrival) > until {
+					break
+				}
+				protectExpiration(op)
 			}
 		}
+	}
+	for _, op := range slices.Concat(r.heldWrites, r.forwardedWrites) {
+		protectExpiration(op)
+	}
+	for _, op := range slices.Backward(r.writes) {
+		if op.sequence <= v.leader.requests.GetLastAccepted(r.engine.processID) {
+			break
+		}
+		protectExpiration(op)
 	}
 	return until
 }

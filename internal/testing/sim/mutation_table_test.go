@@ -175,6 +175,8 @@ var mutations = []mutation{
 	{"r10-renewal-not-sorted", "engine/replica/expiry_write.go", "\tv.sortProposalsByArrival()\n", ""},
 	{"r10-renewal-overtaken-by-write", "engine/replica/leader_proposal.go", "if isBehindLateRenewal || ", "if "},
 	{"r10-renewal-overtaken-by-seal", "engine/replica/expiry_write.go", "until = min(until, v.findProtectedExpiration(p, until)-1)", "_ = p"},
+	{"r10-seal-ignores-own-outbox", "engine/replica/expiry_write.go", "op.sequence <= v.leader.requests.GetLastAccepted(r.engine.processID)", "true"},
+	{"r10-seal-ignores-own-window", "engine/replica/expiry_write.go", "if r.windowCount > 0 {", "if false {"},
 	{"r10-renewal-not-awaited-by-new-leader", "engine/replica/expiry_write.go", "< e.grants.maxHolderRoundTrip+e.timing.GetRenewalInterval()", "< 0"},
 	{"r10-renewal-not-awaited-after-pause", "engine/replica/expiry_write.go", "e.maintenance.expiry.lastPauseAt != 0", "false"},
 	{"r10-renewal-not-read-after-pause", "engine/replica/leader_schedule.go", " || e.mayHaveUnreadRenewals()", ""},

@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"bytes"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
 // renewalMargin is how long before its key's deadline a renewal arrives.
@@ -16,6 +20,8 @@ var renewalScenarios = []scenario{
 		s.stallRecordLoads(s.runUntilRenewalTime() - 50*time.Millisecond)
 		s.requireReply(s.startTemplate(4, "PERSIST key"), formatInteger(1))
 	}},
+	{"seal-waits-for-renewal-in-own-outbox", 3, 0, useDistantVoters, func(s *simulation) { s.runRenewalsAfterBurstAtLeader(1350 * time.Millisecond) }},
+	{"seal-waits-for-renewal-in-own-window", 3, 0, useDistantVoters, func(s *simulation) { s.runRenewalsAfterBurstAtLeader(1150 * time.Millisecond) }},
 	{"renewal-queued-past-deadline", 3, 2, useScheduledWrites, (*simulation).runRenewalQueuedPastDeadline},
 	{"late-renewal-blocks-other-slot", 3, 2, func(chosen *settings) {
 		// Every waiting proposal blocks its own slot, but only a late renewal blocks the other slots of its range.
@@ -95,6 +101,30 @@ func useDistantOrigin(chosen *settings) {
 	chosen.minLatency, chosen.maxLatency = voterLatency, originLatency
 	chosen.getLatency = func(from, to int) time.Duration {
 		return chooseValue(from == 3 || to == 3, originLatency, voterLatency)
+	}
+}
+
+func useDistantVoters(chosen *settings) {
+	useScheduledWrites(chosen)
+	chosen.minLatency, chosen.maxLatency = 150*time.Millisecond, 150*time.Millisecond
+}
+
+// runRenewalsAfterBurstAtLeader fills the window of node 1 burstMargin before the deadline of a lock, which its clients then renew.
+func (s *simulation) runRenewalsAfterBurstAtLeader(burstMargin time.Duration) {
+	leader := s.getNode(1)
+	for margin := 1100 * time.Millisecond; margin < burstMargin; margin += 100 * time.Millisecond {
+		s.runFor(8 * time.Second)
+		deadline := s.now + 5*time.Second
+		s.submitCommands(leader, command.UnpipelinedPriority, 1, fmt.Sprint("SET lock owner PXAT ", (wallEpoch+int64(deadline))/int64(time.Millisecond)))
+		s.runFor(deadline - burstMargin - s.now)
+		s.submitCommands(leader, command.UnpipelinedPriority, 400, "SET {limit}:%d "+strings.Repeat("x", 2000))
+		s.runFor(burstMargin - margin)
+		request, err := command.Parse(2, bytes.Fields([]byte("SET lock owner IFEQ owner PX 60000")))
+		s.requireNoError(err)
+		reply := s.submitRequest(leader.id, request, command.UnpipelinedPriority)
+		if s.runFor(answerTimeout); *reply != "+OK\r\n" {
+			s.failf("wrong-reply", "the reply to a renewal %v before the deadline is %q, expected OK", margin, *reply)
+		}
 	}
 }
 
