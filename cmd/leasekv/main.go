@@ -30,6 +30,7 @@ type commandLine struct {
 	Upgrade     upgradeCommand     `cmd:"" help:"Finish a rolling upgrade."`
 	Bench       benchCommand       `cmd:"" help:"Run the purchase workload, check every reply and report latencies."`
 	Status      statusCommand      `cmd:"" help:"Show the state of every site."`
+	Wait        waitCommand        `cmd:"" help:"Wait until every node is healthy, or until one can be stopped safely."`
 	Advise      adviseCommand      `cmd:"" help:"Predict the latency of writes, and propose leader and voter sites."`
 	Node        nodeCommand        `cmd:"" help:"List, add, drain, remove and replace nodes."`
 	Keyspace    keyspaceCommand    `cmd:"" help:"List and create regional keyspaces, and change their sites and voters."`

@@ -28,7 +28,7 @@ func (c diagnosedCluster) cutOff(name string, voters ...string) {
 	}
 }
 
-func listFindingLines(t *testing.T, applyFault func(diagnosedCluster)) (lines []string) {
+func buildDiagnosedReport(t *testing.T, applyFault func(diagnosedCluster)) Report {
 	var sites []topology.Site
 	var nodes []topology.Node
 	states := diagnosedCluster{}
@@ -60,7 +60,12 @@ func listFindingLines(t *testing.T, applyFault func(diagnosedCluster)) (lines []
 	for _, report := range reports {
 		require.NotContains(t, report.Problem, "node resume")
 	}
-	for _, finding := range ListFindings(cluster, reports) {
+	return Report{Cluster: cluster, Nodes: reports}
+}
+
+func listFindingLines(t *testing.T, applyFault func(diagnosedCluster)) (lines []string) {
+	report := buildDiagnosedReport(t, applyFault)
+	for _, finding := range ListFindings(report.Cluster, report.Nodes) {
 		lines = append(lines, fmt.Sprint(finding.Kind, " ", finding.Items))
 	}
 	return lines
