@@ -78,6 +78,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [Which nodes confirm the users](user-confirmation-quorums.md)
 - [One format change for recovery, rolling upgrades, backup and settings](format-plan.md)
 - [The minimum version](minimum-version.md)
+- [Packages, and a playbook that upgrades one node at a time](packaging.md)
 
 ## Storage and data tools
 
