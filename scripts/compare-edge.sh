@@ -7,10 +7,11 @@
 #
 # Each turn measures the edge's CPU time for checks alone and for writes alone, and then latency and cores with both.
 # Needs Linux, Go, valkey-server, 12 CPUs, and 10 GB in DATA_PARENT. The variables below can be set in the environment.
+# VALUES is random, or cards for JSON records that leasekv compresses.
 set -euo pipefail
 
 : "${SOURCE_CPUS:=5-$(($(nproc --all) - 1))}" "${EDGE_CPUS:=1-4}" "${CHECKER_CPU:=0}" "${BASE_PORT:=14000}" "${DATA_PARENT:=/dev/shm}"
-: "${CHECK_RATE:=12500}" "${WRITE_RATE:=30000}" "${CARD_COUNT:=50000}" "${ZIPF_EXPONENT:=0.99}"
+: "${CHECK_RATE:=12500}" "${WRITE_RATE:=30000}" "${CARD_COUNT:=50000}" "${ZIPF_EXPONENT:=0.99}" "${VALUES:=random}"
 : "${ROUND_COUNT:=3}" "${WARM_UP_SECONDS:=20}" "${COST_SECONDS:=5}" "${ROUND_SECONDS:=15}"
 : "${CLOCK_BOUND:=1ms}" "${MEMORY_LIMIT:=4GiB}" "${VOTER_GOMAXPROCS:=4}"
 readonly edge_address=127.0.0.1:$((BASE_PORT + 3))
@@ -65,9 +66,11 @@ send_checks() { taskset -c "$CHECKER_CPU" "${generator[@]}" check --addresses="$
 
 measure_server() {
   local source_id edge_id write_addresses checks_alone checks edge_time source_time
-  local generator=("$binaries/edgeload" --credentials=. --card-count="$CARD_COUNT" --zipf-exponent="$ZIPF_EXPONENT")
+  local generator=("$binaries/edgeload" --credentials=. --card-count="$CARD_COUNT" --zipf-exponent="$ZIPF_EXPONENT" --values="$VALUES")
   if [[ $server == valkey ]]; then start_valkey; else start_leasekv; fi
   taskset -c "$SOURCE_CPUS" "${generator[@]}" load --addresses="$write_addresses"
+  # The values of the first load precede the ranges' dictionaries.
+  if [[ $VALUES == cards ]]; then taskset -c "$SOURCE_CPUS" "${generator[@]}" load --addresses="$write_addresses"; fi
   send_checks "$COST_SECONDS" >/dev/null # Fills the cache.
   checks_alone=$(send_checks "$COST_SECONDS")
   GOMAXPROCS=2 taskset -c "$SOURCE_CPUS" "${generator[@]}" write --addresses="$write_addresses" --rate="$WRITE_RATE" --warm-up="${WARM_UP_SECONDS}s" >writes.txt &

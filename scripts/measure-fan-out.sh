@@ -8,7 +8,7 @@
 # can be set in the environment.
 set -euo pipefail
 
-: "${NON_VOTER_COUNT:=21}" "${WRITE_RATE:=7500}" "${CARD_COUNT:=10000}" "${MEMORY_LIMIT:=4GiB}" "${NODE_GOMAXPROCS:=3}"
+: "${NON_VOTER_COUNT:=21}" "${WRITE_RATE:=7500}" "${CARD_COUNT:=10000}" "${VALUES:=random}" "${MEMORY_LIMIT:=4GiB}" "${NODE_GOMAXPROCS:=3}"
 : "${ROUND_COUNT:=3}" "${WARM_UP_SECONDS:=40}" "${MEASURED_SECONDS:=15}" "${BASE_PORT:=14000}"
 
 binaries=$(mktemp -d) directory=$(mktemp -d -p /dev/shm)
@@ -45,7 +45,7 @@ measure_binary() {
     node_ids+=($!)
   done
   "$1" bootstrap >/dev/null
-  GOMAXPROCS=2 "$binaries/edgeload" --credentials=. --card-count="$CARD_COUNT" write --rate="$WRITE_RATE" --warm-up="${WARM_UP_SECONDS}s" \
+  GOMAXPROCS=2 "$binaries/edgeload" --credentials=. --card-count="$CARD_COUNT" --values="$VALUES" write --rate="$WRITE_RATE" --warm-up="${WARM_UP_SECONDS}s" \
     --addresses="$(seq -s, -f '127.0.0.1:%g' "$BASE_PORT" $((BASE_PORT + 2)))" >writes.txt &
   sleep "$WARM_UP_SECONDS"
   before="$(get_mean_cpu_time "${node_ids[@]:0:3}") $(get_mean_cpu_time "${node_ids[@]:3}")"

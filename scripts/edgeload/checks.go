@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -59,7 +60,7 @@ func (c *pendingCheck) receiveReply() error {
 		return fmt.Errorf("the reply to the check of %s has %d elements: %s", c.keys[0], len(c.reply.Elements), c.reply.Data)
 	}
 	for index, key := range c.keys {
-		if value := c.reply.Elements[index].Data; len(value) != valueSize || string(value[:len(key)]) != key {
+		if value := c.reply.Elements[index].Data; !bytes.HasPrefix(value, []byte(key)) || len(value) != valueSize && !bytes.HasSuffix(value, []byte("]}")) {
 			return fmt.Errorf("the value of %s is %.40q", key, value)
 		}
 	}

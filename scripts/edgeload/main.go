@@ -17,6 +17,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/dev/cardrecord"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
@@ -28,6 +29,7 @@ type options struct {
 	Credentials  string        `required:"" help:"Directory that leasekv init has written."`
 	IsValkey     bool          `name:"valkey" help:"Omit AUTH."`
 	IsProxy      bool          `name:"proxy" help:"Omit TLS."`
+	Values       string        `default:"random" enum:"random,cards" help:"cards are JSON records, which leasekv compresses."`
 	CardCount    int           `default:"50000"`
 	ZipfExponent float64       `default:"0.99" help:"0 selects uniform keys."`
 	Rate         float64       `default:"12500" help:"Commands per second."`
@@ -36,7 +38,7 @@ type options struct {
 	WarmUp       time.Duration `help:"Time in which the writes' latencies do not count."`
 }
 
-// card has the keys of one check. Each value is its key, followed by random bytes.
+// card has the keys of one check. Each value is its key, followed by random bytes or a card record.
 type card [3]string
 
 type generator struct {
@@ -69,6 +71,10 @@ func drawInterval(rate float64) time.Duration {
 
 func (g *generator) appendSet(buffer []byte, key string) []byte {
 	buffer = protocol.AppendBulk(protocol.AppendBulk(protocol.AppendHeader(buffer, protocol.KindArray, 3), "SET"), key)
+	if g.Values == "cards" {
+		var value [2 * valueSize]byte
+		return protocol.AppendBulk(buffer, cardrecord.AppendRecord(append(value[:0], key...), cardrecord.Kind(mathrand.IntN(len(card{}))), mathrand.Uint64(), false))
+	}
 	buffer = append(protocol.AppendHeader(buffer, protocol.KindBulk, valueSize), key...)
 	return append(append(buffer, g.randomBytes[mathrand.IntN(len(g.randomBytes)-valueSize):][:valueSize-len(key)]...), "\r\n"...)
 }
