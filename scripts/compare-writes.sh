@@ -4,12 +4,12 @@
 # Usage: scripts/compare-writes.sh [leasekv|etcd]...
 #
 # Needs Linux, Go, etcd and more than 3 x NODE_CPUS CPUs: the generator gets the rest. The variables below can be set in
-# the environment. LEASEKV_OPTIONS are passed to leasekv init, such as "--ranges=4096 --set=shard_count=2".
+# the environment. LEASEKV replaces the binary of this checkout. LEASEKV_OPTIONS are passed to leasekv init, such as "--ranges=4096 --set=shard_count=2".
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 : "${NODE_CPUS:=8}" "${IN_FLIGHT:=1500}" "${WARM_UP_SECONDS:=10}" "${MEASURED_SECONDS:=10}" "${BASE_PORT:=12000}"
-: "${NODES_PER_MACHINE:=1}" "${LEASEKV_OPTIONS:=}" "${FIRST_CPU:=0}" "${CPU_COUNT:=$(nproc)}"
+: "${NODES_PER_MACHINE:=1}" "${LEASEKV:=}" "${LEASEKV_OPTIONS:=}" "${FIRST_CPU:=0}" "${CPU_COUNT:=$(nproc)}"
 
 directory=$(mktemp -d) data_directory=$(mktemp -d -p /dev/shm) process_ids=()
 stop_servers() {
@@ -58,7 +58,7 @@ get_cpu_ticks() {
   for process_id in "${process_ids[@]}"; do cat "/proc/$process_id/stat"; done | awk '{sum += $14 + $15} END {print sum}'
 }
 
-go build -buildvcs=false -o "$directory/leasekv" ./cmd/leasekv
+if [[ -n $LEASEKV ]]; then cp "$LEASEKV" "$directory/leasekv"; else go build -buildvcs=false -o "$directory/leasekv" ./cmd/leasekv; fi
 go build -C scripts/etcdload -buildvcs=false -o "$directory/writes" ./writes
 if (($# == 0)); then set -- leasekv etcd; fi
 for server in "$@"; do

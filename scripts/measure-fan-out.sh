@@ -9,7 +9,7 @@
 set -euo pipefail
 
 : "${NON_VOTER_COUNT:=21}" "${WRITE_RATE:=7500}" "${CARD_COUNT:=10000}" "${VALUES:=random}" "${MEMORY_LIMIT:=4GiB}" "${NODE_GOMAXPROCS:=3}"
-: "${ROUND_COUNT:=3}" "${WARM_UP_SECONDS:=40}" "${MEASURED_SECONDS:=15}" "${BASE_PORT:=14000}"
+: "${ROUND_COUNT:=3}" "${WARM_UP_SECONDS:=40}" "${MEASURED_SECONDS:=15}" "${BASE_PORT:=14000}" "${SHARD_COUNT:=1}"
 
 binaries=$(mktemp -d) directory=$(mktemp -d -p /dev/shm)
 stop_nodes() {
@@ -39,7 +39,8 @@ get_mean_cpu_time() {
 measure_binary() {
   local node_ids=() index before after
   print_topology >topology.json
-  "$1" init --topology=topology.json --base-port="$BASE_PORT" --clock=stated --set=clock.bound=1ms --set=memory_limit="$MEMORY_LIMIT" >/dev/null
+  "$1" init --topology=topology.json --base-port="$BASE_PORT" --clock=stated --set=clock.bound=1ms --set=memory_limit="$MEMORY_LIMIT" \
+    --set=shard_count="$SHARD_COUNT" >/dev/null
   for ((index = 0; index < 3 + NON_VOTER_COUNT; index++)); do
     GOMAXPROCS=$NODE_GOMAXPROCS "$1" serve --emulate-wan=topology.json --node="s$index-0" --data-dir="s$index" --runtime-dir="$PWD/run-$index" &>"s$index.log" &
     node_ids+=($!)
