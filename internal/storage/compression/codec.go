@@ -22,7 +22,6 @@ const (
 	// MaxValueSize bounds the memory and the time of one decompression, which runs on an event loop.
 	MaxValueSize = 64 << 10
 
-	encoderLevel     = zstd.SpeedFastest
 	dictionaryIDSize = 8
 	// decoderSlack is the spare capacity that lets zstd copy in whole words.
 	decoderSlack = 16
@@ -51,31 +50,27 @@ func IsCompressible(value []byte) bool {
 }
 
 type encoder struct {
-	*zstd.Encoder
-	frame, decoded []byte
+	blockEncoder
+	block, decoded []byte
 }
 
-// Compress returns the compressed form of value, or nil unless that saves an eighth. value satisfies IsCompressible.
+var encoders = sync.Pool{New: func() any { return new(encoder) }}
+
+// Compress returns the compressed form of value, or nil unless that saves an eighth. The result is deterministic.
 func (d *Dictionary) Compress(value []byte) []byte {
-	e, _ := d.encoders.Get().(*encoder)
-	if e == nil {
-		writer, err := zstd.NewWriter(nil, zstd.WithEncoderDict(d.content), zstd.WithEncoderLevel(encoderLevel), zstd.WithEncoderCRC(false),
-			zstd.WithEncoderConcurrency(1), zstd.WithSingleSegment(true), zstd.WithWindowSize(2*MaxValueSize), zstd.WithLowerEncoderMem(true))
-		if err != nil {
-			return nil
-		}
-		e = &encoder{Encoder: writer}
-	}
-	defer d.encoders.Put(e)
-	e.frame = e.EncodeAll(value, e.frame[:0])
-	var header zstd.Header
-	blocks, err := header.DecodeAndStrip(e.frame)
-	if err != nil || dictionaryIDSize+len(blocks) > len(value)*7/8 {
+	tables := d.getEncoderTables()
+	if tables == nil || len(value) > MaxValueSize {
 		return nil
 	}
-	compressed := binary.LittleEndian.AppendUint64(make([]byte, 0, dictionaryIDSize+binary.MaxVarintLen32+len(blocks)), uint64(d.ID))
-	compressed = append(binary.AppendUvarint(compressed, uint64(len(value))), blocks...)
+	e := encoders.Get().(*encoder)
+	defer encoders.Put(e)
+	if e.block = e.appendBlock(e.block[:0], tables, value); dictionaryIDSize+len(e.block) > len(value)*7/8 {
+		return nil
+	}
+	compressed := binary.LittleEndian.AppendUint64(make([]byte, 0, dictionaryIDSize+binary.MaxVarintLen32+len(e.block)), uint64(d.ID))
+	compressed = append(binary.AppendUvarint(compressed, uint64(len(value))), e.block...)
 	// Every replica stores these bytes, so a defect of the encoder would lose the value.
+	var err error
 	if e.decoded, err = d.appendPlainValue(e.decoded[:0], compressed); err != nil || !bytes.Equal(e.decoded, value) {
 		return nil
 	}

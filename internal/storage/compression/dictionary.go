@@ -27,9 +27,10 @@ type DictionaryID uint64
 
 // Dictionary is an immutable zstd dictionary. It is safe for concurrent use.
 type Dictionary struct {
-	ID       DictionaryID
-	content  []byte
-	encoders sync.Pool
+	ID      DictionaryID
+	content []byte
+	// getEncoderTables builds them at its first call, which only leaders make.
+	getEncoderTables func() *encoderTables
 }
 
 // GetSize returns the bytes that the dictionary adds to a Set.
@@ -58,6 +59,7 @@ func (r *Registry) InternDictionary(content []byte) (*Dictionary, error) {
 	}
 	maps.DeleteFunc(r.dictionaries, func(_ [sha256.Size]byte, known weak.Pointer[Dictionary]) bool { return known.Value() == nil })
 	added := &Dictionary{ID: DictionaryID(binary.LittleEndian.Uint64(hash[:])), content: bytes.Clone(content)}
+	added.getEncoderTables = sync.OnceValue(func() *encoderTables { return buildEncoderTables(added.content) })
 	r.dictionaries[hash] = weak.Make(added)
 	return added, nil
 }

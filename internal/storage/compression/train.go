@@ -25,7 +25,7 @@ const (
 func Train(samples [][]byte) []byte {
 	substrings := findSharedSubstrings(samples)
 	slices.Reverse(substrings) // The end of a dictionary has the shortest offsets.
-	content, err := zstd.BuildDict(zstd.BuildDictOptions{ID: 1, Contents: samples, History: bytes.Join(substrings, nil), Offsets: [3]int{1, 4, 8}, Level: encoderLevel})
+	content, err := zstd.BuildDict(zstd.BuildDictOptions{ID: 1, Contents: samples, History: bytes.Join(substrings, nil), Offsets: [3]int{1, 4, 8}, Level: zstd.SpeedFastest})
 	if err != nil {
 		return nil
 	}
