@@ -109,7 +109,7 @@ func (s Set) Decompress(record *keyvalue.Record, buffer []byte) ([]byte, error) 
 	if dictionary == nil {
 		return buffer, ErrUnknownDictionary
 	}
-	extended, err := dictionary.appendPlainValue(buffer, record.Value)
+	extended, err := plainValues.appendPlainValue(buffer, dictionary, record.Value)
 	if err != nil {
 		return buffer, fmt.Errorf("decompress a value of %d bytes with dictionary %016x: %w", len(record.Value), dictionary.ID, err)
 	}

@@ -246,8 +246,7 @@ func BenchmarkManyDictionaries(b *testing.B) {
 		b.Run(fmt.Sprint(dictionaryCount), func(b *testing.B) {
 			buffer := make([]byte, 0, 8<<10)
 			for index := 0; b.Loop(); index++ {
-				record := newCompressedRecord(values[index%len(values)])
-				if _, err := sets[index%len(sets)].Decompress(&record, buffer); err != nil {
+				if _, err := sets[index%len(sets)].GetCurrent().appendPlainValue(buffer, values[index%len(values)]); err != nil {
 					b.Fatal(err)
 				}
 			}
@@ -261,7 +260,7 @@ func BenchmarkRejectRandomValue(b *testing.B) {
 	}
 }
 
-// BenchmarkCodec reports the ratio, and the time for one value.
+// BenchmarkCodec reports the ratio, and the time for one value without plainCache.
 func BenchmarkCodec(b *testing.B) {
 	for _, hasCiphertext := range []bool{false, true} {
 		set := Set{}.WithCurrent(new(Registry).TrainCandidate(generateCards(0, DefaultSampleCount, hasCiphertext), nil))
@@ -279,8 +278,7 @@ func BenchmarkCodec(b *testing.B) {
 		b.Run(fmt.Sprintf("decompress/ciphertext=%t", hasCiphertext), func(b *testing.B) {
 			buffer := make([]byte, 0, 8<<10)
 			for index := 0; b.Loop(); index++ {
-				record := newCompressedRecord(compressed[index%len(cards)])
-				if _, err := set.Decompress(&record, buffer); err != nil {
+				if _, err := set.GetCurrent().appendPlainValue(buffer, compressed[index%len(cards)]); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"weak"
 
 	"github.com/klauspost/compress/zstd"
@@ -29,9 +30,13 @@ type DictionaryID uint64
 type Dictionary struct {
 	ID      DictionaryID
 	content []byte
+	// serial is positive and unique in the process, which an ID need not be.
+	serial uint64
 	// getEncoderTables builds them at its first call, which only leaders make.
 	getEncoderTables func() *encoderTables
 }
+
+var lastSerial atomic.Uint64
 
 // GetSize returns the bytes that the dictionary adds to a Set.
 func (d *Dictionary) GetSize() int { return len(d.content) }
@@ -58,7 +63,7 @@ func (r *Registry) InternDictionary(content []byte) (*Dictionary, error) {
 		r.dictionaries = map[[sha256.Size]byte]weak.Pointer[Dictionary]{}
 	}
 	maps.DeleteFunc(r.dictionaries, func(_ [sha256.Size]byte, known weak.Pointer[Dictionary]) bool { return known.Value() == nil })
-	added := &Dictionary{ID: DictionaryID(binary.LittleEndian.Uint64(hash[:])), content: bytes.Clone(content)}
+	added := &Dictionary{ID: DictionaryID(binary.LittleEndian.Uint64(hash[:])), content: bytes.Clone(content), serial: lastSerial.Add(1)}
 	added.getEncoderTables = sync.OnceValue(func() *encoderTables { return buildEncoderTables(added.content) })
 	r.dictionaries[hash] = weak.Make(added)
 	return added, nil
