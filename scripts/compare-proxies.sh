@@ -49,7 +49,7 @@ send_checks() {
 measure_proxy() {
   local binary=$1 rate=$2 proxy_id result
   rm -f "$directory/proxy.log"
-  taskset -c "$PROXY_CPUS" "$binary" proxy --config "$directory/data/cluster.toml" --site london --listen 127.0.0.1:0 >"$directory/proxy.log" 2>&1 &
+  taskset -c "$PROXY_CPUS" "$binary" proxy --config "$directory/data/proxy.toml" --site london --listen 127.0.0.1:0 >"$directory/proxy.log" 2>&1 &
   proxy_id=$!
   wait_until_ready "$directory/proxy.log"
   result=$(send_checks "$(awk '/^ready/ {print $NF}' "$directory/proxy.log")" "$rate" "$proxy_id" 2>&1) || true
@@ -83,6 +83,7 @@ END
 taskset -c "$CLUSTER_CPUS" "$directory/leasekv" dev --topology "$directory/sites.json" --data-dir "$directory/data" --tls \
   --base-port 0 --nodes-per-site 2 --ranges 64 --set copies_per_site=2 --set memory_limit=2GiB >"$directory/cluster.log" 2>&1 &
 wait_until_ready "$directory/cluster.log"
+grep -v '^urgent_keys' "$directory/data/cluster.toml" >"$directory/data/proxy.toml" # Earlier releases refuse that key.
 run_clientbench "$READER_CPUS" load
 for scenario in $SCENARIOS; do
   for _ in $(seq "$ROUND_COUNT"); do

@@ -19,6 +19,10 @@ import (
 // defaultProxyThreadCount serves 25,000 checks a second (journal/proxy-routing.md).
 const defaultProxyThreadCount = 4
 
+// proxyBallastSize is the least garbage between two collections. Each delays reads for milliseconds, and the proxy's
+// small heap would need several a second (journal/proxy-event-loops.md). The ballast itself is never resident.
+const proxyBallastSize = 64 << 20
+
 type proxyCommand struct {
 	ConfigPath      string        `name:"config" default:"cluster.toml" help:"Configuration of the cluster. Of the credentials, only ca.crt and ca.crl are needed."`
 	Site            string        `required:"" placeholder:"SITE" help:"Site whose nodes answer."`
@@ -50,6 +54,7 @@ func (c *proxyCommand) Run(ctx context.Context, output io.Writer) error {
 		return fmt.Errorf("--listen %q is not loopback, which needs --tls-cert and a cluster with users; pass --insecure on a trusted network", c.ListenAddress)
 	}
 	runtime.GOMAXPROCS(cmp.Or(c.ThreadCount, min(runtime.GOMAXPROCS(0), defaultProxyThreadCount)))
+	defer runtime.KeepAlive(make([]byte, proxyBallastSize))
 	fmt.Fprintf(output, "ready: site %s at %s\n", c.Site, listener.Addr())
 	return server.Serve(ctx, listener)
 }
