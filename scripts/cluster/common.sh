@@ -40,9 +40,8 @@ find_share() {
   fi
 }
 
-# call_admin CLUSTER_DIRECTORY HOST PATH [CURL_FLAG...]
+# call_admin CLUSTER_DIRECTORY HOST PATH [CURL_FLAG...] uses the node's certificate, because a partitioned node refuses a user's action.
 call_admin() {
   find_node "$1" "$2"
-  curl --silent --show-error --fail-with-body --cacert "$1/ca.crt" "https://$admin_address$3" "${@:4}" \
-    --config <(printf 'user = "admin:%s"\n' "$(<"$1/private/admin.password")")
+  curl --silent --show-error --fail-with-body --cacert "$1/ca.crt" --cert "$1/nodes/$node_name.pem" "https://$admin_address$3" "${@:4}"
 }
