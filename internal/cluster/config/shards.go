@@ -13,15 +13,22 @@ const (
 	memoryBytesPerShard = 512 << 20
 )
 
-// ChooseShardCount returns the shard count of a new cluster whose smallest voter has cpuCount CPUs. A cluster with
-// non-voter sites gets one shard, because each further one adds its lease renewals to the idle cost of all their nodes.
+// With non-voter sites, each shard adds its lease renewals to the idle cost of all their nodes. Only a cluster whose
+// memory_limit is sized for heavy load pays that by default.
+const (
+	memoryBytesPerShardWithNonVoters = 4 << 30
+	maxShardCountWithNonVoters       = 4
+)
+
+// ChooseShardCount returns the shard count of a new cluster whose smallest voter has cpuCount CPUs.
 func (c *Config) ChooseShardCount(cpuCount int) int {
 	if c.ShardCount != 0 {
 		return c.ShardCount
 	}
-	if slices.ContainsFunc(c.Cluster.Sites, func(site topology.Site) bool { return !site.IsVoter }) {
-		return 1
-	}
 	rangesPerNode := c.Cluster.RangeCount * len(c.Cluster.Sites) / len(c.Cluster.Nodes)
-	return max(1, min(cpuCount/cpusPerShard, rangesPerNode/rangesPerShard, int(c.MemoryLimit/memoryBytesPerShard), topology.MaxShardCount))
+	count := min(cpuCount/cpusPerShard, rangesPerNode/rangesPerShard, int(c.MemoryLimit/memoryBytesPerShard), topology.MaxShardCount)
+	if slices.ContainsFunc(c.Cluster.Sites, func(site topology.Site) bool { return !site.IsVoter }) {
+		count = min(count, int(c.MemoryLimit/memoryBytesPerShardWithNonVoters), maxShardCountWithNonVoters)
+	}
+	return max(count, 1)
 }

@@ -30,6 +30,9 @@ func TestChooseShardCount(t *testing.T) {
 		{3, 8, "range_count=16", 1},
 		{3, 256, "memory_limit=1TiB", topology.MaxShardCount},
 		{1, 8, "memory_limit=4GiB", 1},
+		{1, 8, "memory_limit=12GiB", 3},
+		{1, 4, "memory_limit=16GiB", 2},
+		{1, 64, "memory_limit=1TiB", 4},
 		{1, 1, "shard_count=5", 5},
 	} {
 		built, err := buildThreeSites(t, test.voterCount, test.assignment)
