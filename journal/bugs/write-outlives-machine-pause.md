@@ -75,6 +75,15 @@ The first attempts to reproduce the forwarder's case passed: they restarted the 
 and resent a timed-out write with a valid deadline (`paused-origin-outlasts-paused-leader`). Lease replies within a site now carry the sender's last resume, and a write from before it waits for the echo of another site.
 Expiring all of the receiver's writes instead would have failed them whenever a neighbor alone is paused.
 
-**A keyspace of one site** had the same fault, because its engine exchanges no messages with other sites (`TestPauseOfKeyspaceSiteKeepsWriteOrder`). `init`, `keyspace create` and `keyspace set` now refuse that choice.
-A removal or a recovery can still leave one site, since refusing those would stop the keyspace. While such a site is cut off, a pause of all its nodes changes no clock reading or message that they see, so nothing can detect it.
-While it is connected, the global engine's clock samples could; that is not built, and the guarantees state the assumption.
+**A keyspace of one site** had the same fault, because its engine exchanges no messages with other sites. So had a keyspace with a sole voter whose other sites were down, although its node still reached the global voters (`paused-keyspace-*`).
+
+| Option | Result |
+|---|---|
+| Refuse a keyspace of one site in `init`, `keyspace create` and `keyspace set` | Built first, and kept. A removal or a recovery can still leave one site |
+| Refuse that removal too | Not built: it covers neither a recovery nor a second site that is down |
+| Let the keyspace's engine sample the clocks of sites outside it | Not built: that engine must send nothing to those sites, which the simulator checks |
+| Use the result of the first global engine, which shares the clock | Chosen. It applies only to a keyspace with a sole voter, and only while none of its own peers can make the check |
+
+In 200 random runs with such pauses no write was lost. With the neighbor's clock as proof, 15 of them failed.
+**Cost.** In that state each write waits for a round trip to the nearest global voter of another site, and for up to three ticks.
+While the site is cut off from every other, a pause of all its nodes changes no clock reading or message that they see, so the voter trusts its clock. It does so too if its global engine has no peer in another site.

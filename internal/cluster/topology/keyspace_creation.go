@@ -61,7 +61,7 @@ func (c *Cluster) CheckNewKeyspace(keyspace Keyspace) error {
 	return c.CheckKeyspaceSiteCount(keyspace)
 }
 
-// CheckKeyspaceSiteCount refuses a choice of one site, since only another site's clock reveals a pause of a host (rule R5).
+// CheckKeyspaceSiteCount refuses a choice of one site, whose writes would wait for the clocks of sites outside the keyspace (rule R5).
 // It is no invariant, because the loss of its other sites must not stop a keyspace.
 func (c *Cluster) CheckKeyspaceSiteCount(keyspace Keyspace) error {
 	if len(keyspace.Sites) == 1 && len(c.Sites) > 1 {

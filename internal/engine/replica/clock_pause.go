@@ -17,6 +17,9 @@ type pauseState struct {
 	// suspendedTime is the part of the elapsed time that reported suspends may have inflated.
 	suspendedTime time.Duration
 	check         pauseCheckState
+	// publishedCheck is for the node's other engines. globalCheck is nil, or for a regional keyspace that of the first engine.
+	publishedCheck atomic.Pointer[pauseCheckResult]
+	globalCheck    *atomic.Pointer[pauseCheckResult]
 }
 
 // getPossibleResumeTime returns the time up to which a pause of unknown length may have stopped the deadlines of writes, or zero.

@@ -107,10 +107,11 @@ type Engine struct {
 	startedAt clock.Instant
 
 	// Readers access these fields without the caller's lock.
-	visibility        atomic.Pointer[VisibilityPolicy]
-	repeatedReadCount atomic.Uint64
-	isKeyspaceServed  atomic.Bool
-	replicas          []atomic.Pointer[replica] // Indexed by range; allocated on first use.
+	visibility          atomic.Pointer[VisibilityPolicy]
+	repeatedReadCount   atomic.Uint64
+	isKeyspaceServed    atomic.Bool
+	isSingleSiteCluster bool                      // Counts the sites outside the keyspace too.
+	replicas            []atomic.Pointer[replica] // Indexed by range; allocated on first use.
 
 	replicaList []*replica
 	filters     []duplicateFilter // Indexed by range.
@@ -370,6 +371,7 @@ func (e *Engine) runTick() {
 	e.renewLeases(stall)
 	e.sendKeySamples()
 	e.restartPauseCheckIfNeeded()
+	e.publishPauseCheck()
 	e.detectLapsedHolders(stall)
 	e.detectStalledHolders()
 	e.updateHealth()

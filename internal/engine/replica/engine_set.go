@@ -13,7 +13,7 @@ import (
 )
 
 // EngineSet has the engines of one node, in the order of Cluster.ListShards. They share the clock, the store and the log, and no protocol
-// state: each exchanges messages only with the same shard of other nodes. The methods are safe for concurrent use.
+// state but pauseCheckResult: each exchanges messages only with the same shard of other nodes. The methods are safe for concurrent use.
 type EngineSet []*Engine
 
 // storedRanges is the content of the disk at the start.
@@ -48,6 +48,9 @@ func (s EngineSet) appendEngines(options Options, shardCount int, stored storedR
 		e, err := newEngine(divided, stored)
 		if err != nil {
 			return nil, err
+		}
+		if shard.Keyspace != topology.GlobalKeyspace {
+			e.clock.pause.globalCheck = &s[0].clock.pause.publishedCheck
 		}
 		e.confirmation.tracker.MarkPending()
 		s = append(slices.Clip(s), e)

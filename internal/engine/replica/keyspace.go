@@ -16,6 +16,7 @@ func (e *Engine) GetKeyspace() topology.KeyspaceID { return e.options.Shard.Keys
 
 func (e *Engine) selectKeyspace(cluster *topology.Cluster) {
 	e.cluster = cluster.SelectKeyspace(e.GetKeyspace())
+	e.isSingleSiteCluster = len(cluster.SelectKeyspace(topology.GlobalKeyspace).Sites) == 1
 	e.isKeyspaceServed.Store(e.cluster.GetKeyspace(e.GetKeyspace()).IsServedAt(e.site))
 }
 

@@ -22,14 +22,16 @@ type pauseCheckState struct {
 	checkedUntil clock.Instant
 	// minWallOffset and maxWallOffset bound the wall time minus the elapsed time at checkedUntil.
 	minWallOffset, maxWallOffset int64
-	// suspectedAt is when a wall clock last suggested a pause. For writes, it counts as a resume.
+	// suspectedAt is when a wall clock or the global engine last suggested a pause. For writes, it counts as a resume.
 	suspectedAt clock.Instant
 	// neededAt is the latest time that needs a check, and requestedAt the latest echo that was requested for one.
 	neededAt, requestedAt clock.Instant
 	// expectsPeerUntil keeps hasResponsivePeer set while the sender of a write has time to answer.
 	expectsPeerUntil  clock.Instant
 	hasResponsivePeer bool
-	waitingVoters     []*voter
+	// isFollowingGlobalCheck is set while only the peers of the global engine advance checkedUntil.
+	isFollowingGlobalCheck bool
+	waitingVoters          []*voter
 }
 
 // holderClock compares a holder's elapsed clock with this node's. A contradiction only discards the earlier samples, because a
@@ -44,7 +46,7 @@ type holderClock struct {
 
 // isPausedSeparately reports whether p's clock counts as evidence. The nodes of one site may share a hypervisor.
 func (e *Engine) isPausedSeparately(p *peer) bool {
-	return p != e.self && (len(e.cluster.Sites) == 1 || !e.isSameSitePeer(p))
+	return p != e.self && (e.isSingleSiteCluster || !e.isSameSitePeer(p))
 }
 
 // canRevealPause reports whether samples that began at continuousSince span every time that is still unchecked.
@@ -173,7 +175,7 @@ func (e *Engine) isHolderResponsive(p *peer) bool {
 // Only wall clocks can then reveal a pause. A wrong one costs the writes in progress.
 func (e *Engine) restartPauseCheckIfNeeded() {
 	check := &e.clock.pause.check
-	check.hasResponsivePeer = e.clock.now < check.expectsPeerUntil
+	check.hasResponsivePeer, check.isFollowingGlobalCheck = e.clock.now < check.expectsPeerUntil, false
 	peerWallOffset, echoAt, hasHolderSamples := int64(0), clock.Instant(0), false
 	for _, p := range e.peerList {
 		if !e.isPausedSeparately(p) {
@@ -189,6 +191,7 @@ func (e *Engine) restartPauseCheckIfNeeded() {
 		}
 		hasHolderSamples = hasHolderSamples || isHolderResponsive && p.voterStream.clock.detector.HasReference(&e.clock.reading)
 	}
+	e.followGlobalPauseCheck()
 	uncheckedTime := e.clock.now.Sub(check.checkedUntil)
 	if peerWallOffset == 0 {
 		if hasHolderSamples { // A holder reports its wall time only in a reply.
@@ -197,10 +200,14 @@ func (e *Engine) restartPauseCheckIfNeeded() {
 		return
 	}
 	if peerWallOffset > check.maxWallOffset+int64(clock.AddDriftMargin(uncheckedTime)-uncheckedTime) {
-		check.suspectedAt = e.clock.now
-		e.expireQueuedProposals()
-		e.advancePauseCheck(e.clock.now)
+		e.suspectPause()
 	} else if echoAt > check.checkedUntil { // A pause may have followed the request.
 		e.advancePauseCheck(echoAt)
 	}
+}
+
+func (e *Engine) suspectPause() {
+	e.clock.pause.check.suspectedAt = e.clock.now
+	e.expireQueuedProposals()
+	e.advancePauseCheck(e.clock.now)
 }

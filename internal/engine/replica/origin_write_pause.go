@@ -55,6 +55,12 @@ func (e *Engine) checkForPause(target *peer, start timeoutStart) pauseCheck {
 	if target.reference.resumedAt != 0 { // Its wall clock may have stopped together with this node's.
 		result = pauseCheckPending
 	}
+	if check := &e.clock.pause.check; check.isFollowingGlobalCheck {
+		if check.checkedUntil >= target.reference.continuousSince {
+			return pauseExcluded
+		}
+		result = pauseCheckPending
+	}
 	for _, p := range e.peerList {
 		switch since := p.reference.continuousSince; {
 		case !e.isPausedSeparately(p) || since == 0 || since >= start.at:

@@ -76,28 +76,3 @@ func TestPausedVoterRelaysNoOverdueWriteToRestartedLeader(t *testing.T) {
 		assert.Nil(t, violation, "delay %v", delay)
 	}
 }
-
-// The keyspace's only voter site has nodes 1 and 2, whose host pauses both while a write of node 2 is in transit to node 1.
-func TestPauseOfKeyspaceSiteKeepsWriteOrder(t *testing.T) {
-	findViolation := func(siteIndexes ...int) *Violation {
-		chosen := getScenarioSettings(1, 2)
-		useScheduledWrites(&chosen)
-		chosen.siteNodeCounts[0], chosen.rangeCount, chosen.slotCount = 2, 2, 2
-		chosen.keyspaceSettings = keyspaceSettings{keyspaceSiteIndexes: siteIndexes, keyspaceVoterCount: 1}
-		return runScript(1, getTraceOutput(), chosen, func(s *simulation) {
-			s.waitUntilServing()
-			s.runFor(3 * time.Second)
-			s.hasWrongClocks = true
-			s.runTemplate(2, "SET key id")
-			s.stallMessages(transitPauseDuration+200*time.Millisecond, nodeIDs{2}, allNodes, transport.RequestChannel)
-			s.startTemplate(2, "SET key id")
-			s.runFor(time.Millisecond)
-			s.startMachinePause(2, transitPauseDuration)
-			s.pauseMachine(1, transitPauseDuration, func() {})
-			s.requireNoOverwrite(s.startTemplate(1, "SET key id"))
-			s.runFor(answerTimeout)
-		}).Violation
-	}
-	assert.Nil(t, findViolation(0, 1))
-	assert.NotNil(t, findViolation(0), "a keyspace of one site is beyond the assumptions, so no command creates one")
-}
