@@ -43,6 +43,7 @@ Each comes from a way in which a repeated run could stop a healthy cluster.
 
 - A second `init` for the same hosts has another CA, and running nodes reload their certificates. The playbook compares the host's `deployment_id` and node name first.
 - A unit in `/etc/systemd/system` hides the package's. If the operator has changed its `--data-dir`, replacing it starts an empty node. Only a unit with the checksum of a released one is replaced.
+- A stopped node may be in the middle of a restore. `install.yml` also distributes certificates, so it starts only nodes without data.
 - An invalid `cluster.toml` would stop each node at its next restart, so the command loads it before any copy.
 - Ansible treats a failed inventory script as a warning, and then succeeds with no hosts. The first play fails instead.
 

@@ -41,6 +41,7 @@ build_debian_package() {
   install -D -m 644 deploy/debian/sysusers.conf "$root/usr/lib/sysusers.d/leasekv.conf"
   install -D -m 644 deploy/debian/sysctl.conf "$root/usr/lib/sysctl.d/60-leasekv.conf"
   install -D -m 644 deploy/debian/modules-load.conf "$root/usr/lib/modules-load.d/leasekv.conf"
+  install -d "$root/etc/leasekv"
   install -D -t "$root/DEBIAN" deploy/debian/{postinst,prerm,postrm}
   sed -e "s/@VERSION@/$version/" -e "s/@ARCHITECTURE@/$architecture/" -e "s/@INSTALLED_SIZE@/$(($(stat -c %s "$binary") / 1024))/" \
     deploy/debian/control >"$root/DEBIAN/control"

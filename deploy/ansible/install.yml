@@ -1,5 +1,5 @@
 # Installs and starts the nodes of cluster.toml, and creates the cluster if it is new.
-# On an installed node it only updates the files: it changes no package and restarts nothing.
+# On an installed node it only updates the files: it changes no package, and starts or restarts no node that has data.
 - ansible.builtin.import_playbook: check_inventory.yml
 
 - name: Install the nodes
@@ -22,6 +22,7 @@
     - name: Read the existing installation
       ansible.builtin.shell: |
         if [ -x /usr/bin/leasekv ] || [ -x /usr/local/bin/leasekv ]; then echo installed; fi
+        if [ -d /var/lib/leasekv ] && [ -n "$(ls -A --ignore=lost+found /var/lib/leasekv)" ]; then echo has_data; fi
         grep -hs -e '^LEASEKV_NODE=' -e '^deployment_id' /etc/leasekv/node.env /etc/leasekv/cluster.toml || true
       register: installation
       changed_when: false
@@ -34,7 +35,7 @@
           - installation.stdout_lines | select('match', 'LEASEKV_NODE=') | reject('eq', 'LEASEKV_NODE=' ~ inventory_hostname) | list == []
           - installation.stdout | regex_findall('deployment_id\W+(\w+)') | reject('eq', leasekv_deployment_id) | list == []
         fail_msg: >-
-          /etc/leasekv has {{ installation.stdout_lines | reject('eq', 'installed') | join(', ') }}, expected node {{ inventory_hostname }}
+          /etc/leasekv has {{ installation.stdout_lines | select('search', '=') | join(', ') }}, expected node {{ inventory_hostname }}
           of deployment {{ leasekv_deployment_id }}. To reuse the host, stop leasekv and delete /etc/leasekv and /var/lib/leasekv.
         quiet: true
 
@@ -70,11 +71,13 @@
         label: "{{ item.destination }}"
       diff: false # --diff would print private keys.
 
-    - name: Start the node
+    # A stopped node with data may be in the middle of a restore, or declared absent to leasekv recover.
+    - name: Start a node that has no data
       ansible.builtin.systemd:
         name: leasekv
         enabled: true
         state: started
+      when: "'has_data' not in installation.stdout_lines"
 
 - name: Create the cluster
   hosts: leasekv
@@ -82,17 +85,20 @@
   any_errors_fatal: true
   run_once: true
   tasks:
-    - name: Wait until the installed nodes answer
+    - name: Wait until the started nodes answer
       ansible.builtin.command:
-        argv: ["{{ leasekv_command }}", status, --json, --config, "{{ leasekv_config }}"]
+        argv: ["{{ leasekv_command }}", status, --json, --timeout, 15s, --config, "{{ leasekv_config }}"]
       delegate_to: localhost
       register: status_output
       changed_when: false
       check_mode: false
       vars:
+        started_names: >-
+          {{ ansible_play_hosts | map('extract', hostvars) | rejectattr('installation.stdout_lines', 'contains', 'has_data')
+             | map(attribute='inventory_hostname') | list }}
         silent_nodes: >-
           {{ (status_output.stdout | default('{"nodes": []}', true) | from_json).nodes
-             | selectattr('name', 'in', ansible_play_hosts) | rejectattr('is_reachable') | list }}
+             | selectattr('name', 'in', started_names) | rejectattr('is_reachable') | list }}
       until: status_output.stdout == '' or silent_nodes == []
       retries: "{{ leasekv_timeout_seconds }}"
       delay: 1

@@ -108,9 +108,13 @@ func (e environment) testInstall(t *testing.T) {
 		require.Contains(t, host.runScript(t, "/lib/systemd/systemd-sysctl --cat-config"), "net.core.rmem_max = 16777216")
 	}
 
-	load, startTimes := startLoad(t, d.directory, "london", "paris"), d.getStartTimes(t)
+	load, paris := startLoad(t, d.directory, "london", "paris"), d.hosts["paris-0"]
+	paris.runScript(t, "systemctl stop leasekv")
 	require.False(t, d.requirePlaybookSuccess(t, "install.yml"), "the second run changed something")
-	d.hosts["paris-0"].runScript(t, "dpkg --install /var/cache/leasekv.deb")
+	paris.runScript(t, "if systemctl is-active leasekv; then exit 1; fi; systemctl start leasekv")
+	runScript(t, d.directory, "release/leasekv wait")
+	startTimes := d.getStartTimes(t)
+	paris.runScript(t, "dpkg --install /var/cache/leasekv.deb")
 
 	added := e.startHost(t, 12)
 	addition := exec.CommandContext(t.Context(), filepath.Join(e.releaseDirectory, "leasekv"), "site", "add", "tokyo", "--region", "asia", "--host", added.address)
