@@ -58,5 +58,8 @@ A stub for `systemctl` would have left the unit, its sandbox and the maintainer 
 | Three, two runs | 66 s | 30,339 and 30,088; none; 20 and 24 ms | 3,138 and 3,107; none; 64 and 60 ms |
 | Three, shared with six busy loops, and with one more playbook run | 195 s | 79,173; none; 33 ms | 8,940; none; 55 ms |
 
+Without the gate before the restart, the test fails: a second node restarts while the first is down. One run with `sshd` in the hosts and an unprivileged user with `sudo` also installed and upgraded them,
+with no failed check. It took 123 s, so the committed test uses `nsenter`.
+
 Two guesses were wrong. The first test expected the package's `sysctl` values in the hosts, whose `/proc/sys` is read-only; it now checks that systemd finds the file.
 The first version also changed the repository's unit to `/usr/bin/leasekv`, which would have broken hosts that follow the earlier manual and copy the new unit. The script now changes the path in the package only.
