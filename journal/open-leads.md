@@ -81,6 +81,7 @@ These were tried on later builds:
 - By reading, `loadOrphanedCopy` returns `ErrCursorOutdated` instead of opening another cursor.
 - Catch-up by snapshots seems to cost syncs per range: with one voter down and 256 snapshots, writes resumed after 4, 16 and 30 s at sync delays of 0, 150 and 300 ms (one CPU, under strace).
 - Changes of users are untried while leaders are `storage_paused`. `config set` fails while every voter is.
+- In 1 of 20 runs on saturated CPUs, a voter that rebooted during its candidacy stayed blocked in 48 of 64 ranges for 30 s, and 150 of 200 writes were `UNCERTAIN` beside it. If one node misses the end of the injected cut, the blockage is the same, but no write fails.
 
 ## Weak checks
 
