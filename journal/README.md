@@ -39,6 +39,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [Running out of capacity](capacity.md)
 - [Voters with full disks](full-disks.md)
 - [One diagnosis](health.md)
+- [The dashboard's history](dashboard-history.md)
 
 ## Clients
 

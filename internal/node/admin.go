@@ -58,6 +58,7 @@ func (s *server) buildStatus(getProtocol func(*replica.Engine) status.Protocol) 
 		result.StoredKeyCount += s.store.CountKeys(rangeID)
 	}
 	result.CPUSeconds = runner.GetCPUTime().Seconds()
+	result.Utilization = max(result.Utilization, s.health.quota.measureUsage(time.Now(), result.CPUSeconds))
 	result.MachineTimes = status.ReadMachineTimes()
 	result.ResidentBytes = uint64(getResidentSize())
 	return result

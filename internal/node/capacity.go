@@ -53,6 +53,7 @@ type capacityMonitor struct {
 // readLimits lowers memory_limit and the default GOMAXPROCS to the limits of the process's cgroup.
 func (s *server) readLimits() (func() error, error) {
 	settings, limits := s.options.Config, cgroup.ReadLimits()
+	s.health.quota.cpuCount = limits.CPUCount
 	if count := limits.CapProcessorCount(runtime.GOMAXPROCS(0)); count < runtime.GOMAXPROCS(0) && os.Getenv("GOMAXPROCS") == "" {
 		s.logger.Info("lowering GOMAXPROCS to the cgroup's CPU quota", "quota_cpus", limits.CPUCount, "gomaxprocs", count)
 		runtime.GOMAXPROCS(count)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/admin/history"
 	"github.com/leasekv/leasekv/internal/admin/status"
 	"github.com/leasekv/leasekv/internal/dev/diskfault"
 	"github.com/leasekv/leasekv/internal/engine/replica"
@@ -35,6 +36,8 @@ const (
 type healthMonitor struct {
 	servingError      atomic.Pointer[error] // The result of CheckServing for the latest status.
 	servesAnyKeyspace atomic.Bool
+	history           history.Recorder
+	quota             quotaMeter
 
 	mutex             sync.Mutex
 	baselinesMs       map[string]float64 // By peer name.
@@ -91,7 +94,7 @@ func (s *server) startHealthChecks() (func() error, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	ages := map[status.ProblemKind]int{}
 	var group sync.WaitGroup
-	group.Go(func() { runPeriodically(ctx, healthInterval, func() { s.logProblems(ages) }) })
+	group.Go(func() { runPeriodically(ctx, healthInterval, func() { s.checkHealth(ages) }) })
 	group.Go(func() { runPeriodically(ctx, healthInterval, func() { s.reapplyAddressChange(ctx) }) })
 	go runPeriodically(ctx, diskProbeInterval, func() { // The stop does not wait for a disk that hangs.
 		for s.probeDisk() > status.SlowSyncMs*time.Millisecond && ctx.Err() == nil {
@@ -130,9 +133,15 @@ func (s *server) getProtocolForDiagnosis(engine *replica.Engine) status.Protocol
 	return result
 }
 
+func (s *server) checkHealth(ages map[status.ProblemKind]int) {
+	state := s.buildStatus(s.getProtocolForDiagnosis)
+	s.health.history.RecordStatus(time.Now(), s.GetCluster(), &state)
+	s.logProblems(&state, ages)
+}
+
 // logProblems logs the start and the end of each kind of problem that lasts. The transport logs its own.
-func (s *server) logProblems(ages map[status.ProblemKind]int) {
-	state, isPresent := s.buildStatus(s.getProtocolForDiagnosis), map[status.ProblemKind]bool{}
+func (s *server) logProblems(state *status.Node, ages map[status.ProblemKind]int) {
+	isPresent := map[status.ProblemKind]bool{}
 	state.ConnectionProblems = nil
 	for _, problem := range state.Diagnose() {
 		if isPresent[problem.Kind] {

@@ -1,7 +1,7 @@
 // Package dashboard serves the page on the admin port that shows every site.
 //
 // The serving node asks one node of each site, which asks the nodes of its own site. That happens only while a
-// page is open, and at most once per second for any number of pages.
+// page is open, and at most once per second for any number of pages. The history of the last hour takes the same path.
 package dashboard
 
 import (
@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/admin/history"
 	"github.com/leasekv/leasekv/internal/admin/status"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
@@ -30,7 +31,7 @@ const (
 	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'"
 )
 
-//go:embed index.html page.css page.js
+//go:embed index.html page.css *.js
 var files embed.FS
 
 // siteView is the state of one site.
@@ -67,18 +68,25 @@ type dashboard struct {
 	self       topology.Node
 	getCluster func() *topology.Cluster
 	connector  admin.Connector
+	recorder   *history.Recorder
+	histories  historyCache
 
 	mutex  sync.Mutex
 	caches map[string]*siteCache
 }
 
 // NewRoutes returns the routes of the page, for the node self.
-func NewRoutes(self topology.Node, getCluster func() *topology.Cluster, connector admin.Connector) []admin.Route {
-	d := &dashboard{self: self, getCluster: getCluster, connector: connector}
+func NewRoutes(self topology.Node, getCluster func() *topology.Cluster, connector admin.Connector, recorder *history.Recorder) []admin.Route {
+	d := &dashboard{self: self, getCluster: getCluster, connector: connector, recorder: recorder}
 	return []admin.Route{
 		newFileRoute("GET /{$}", "index.html"),
 		newFileRoute("GET /dashboard/page.css", "page.css"),
 		newFileRoute("GET /dashboard/page.js", "page.js"),
+		newFileRoute("GET /dashboard/elements.js", "elements.js"),
+		newFileRoute("GET /dashboard/timeline.js", "timeline.js"),
+		newQueryRoute("/dashboard/timeline", "site", d.describeTimeline),
+		newHistoryRoute(siteHistoryPath, d.collectOwnSiteHistory),
+		newHistoryRoute(nodeHistoryPath, d.getOwnHistory),
 		admin.NewJSONRoute("GET /dashboard/cluster", d.describeCluster),
 		admin.NewJSONRoute("GET "+sitePath, d.describeOwnSite),
 	}

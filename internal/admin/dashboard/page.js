@@ -1,36 +1,17 @@
-// Data from the cluster enters the document only as text nodes.
+import {
+  computeSum, createElement, createSiteButton, formatBucket, formatDuration, formatNumber, formatPeriod, formatTime, missing, shortenList, showText, updateChildren,
+} from "./elements.js";
+import { showTimeline } from "./timeline.js";
+
 const pollIntervalMs = 1000;
 const requestTimeoutMs = 5000;
 const windowMs = 10000;
-const maxListLength = 5;
-const missing = "–";
+const timelineIntervalMs = 5000;
+const timelineTimeoutMs = 15000;
+const stateOrder = ["critical", "warning", "normal"];
 
 const samplesBySite = new Map();
-
-function createElement(tag, className, ...children) {
-  const element = document.createElement(tag);
-  element.className = className;
-  element.append(...children);
-  return element;
-}
-
-// updateChildren changes only what differs, so that the selection and the focus survive.
-function updateChildren(parent, children) {
-  children.forEach((next, index) => {
-    const current = parent.childNodes[index];
-    if (!current) parent.append(next);
-    else if (current.nodeName !== next.nodeName) current.replaceWith(next);
-    else if (next instanceof Element) {
-      for (const { name, value } of next.attributes) current.setAttribute(name, value);
-      updateChildren(current, [...next.childNodes]);
-    } else if (current.data !== next.data) current.data = next.data;
-  });
-  while (parent.childNodes.length > children.length) parent.lastChild.remove();
-}
-
-const computeSum = (numbers) => numbers.reduce((sum, number) => sum + number, 0);
-const formatNumber = (number) => Math.round(number).toLocaleString("en");
-const formatDuration = (milliseconds) => `${milliseconds < 10 ? Number(milliseconds.toPrecision(2)) : formatNumber(milliseconds)} ms`;
+const siteSelector = document.getElementById("site-selector");
 
 // measureTraffic returns the rates and histograms of a site over the window.
 function measureTraffic(site) {
@@ -64,8 +45,7 @@ function addTraffic(left, right) {
 function formatQuantile(counts, quantile, bounds) {
   let remaining = computeSum(counts) * quantile;
   if (remaining === 0) return missing;
-  const index = counts.findIndex((count) => (remaining -= count) <= 0);
-  return index < bounds.length ? `≤ ${formatDuration(bounds[index])}` : `> ${formatDuration(bounds.at(-1))}`;
+  return formatBucket(counts.findIndex((count) => (remaining -= count) <= 0), bounds);
 }
 
 const trafficColumns = {
@@ -125,7 +105,7 @@ function createRow(site, state, traffic, bounds) {
     ...Object.values(siteColumns).map((getChildren) => getChildren(site)),
   ];
   return createElement("tr", "",
-    createElement("td", "", site.name, createElement("span", "detail", `${site.region} · ${site.voter ? `voter${site.replaces ? ` for ${site.replaces}` : ""}${leaderships}` : site.standby ? "standby" : "non-voter"}`)),
+    createElement("td", "", createSiteButton(site.name), createElement("span", "detail", `${site.region} · ${site.voter ? `voter${site.replaces ? ` for ${site.replaces}` : ""}${leaderships}` : site.standby ? "standby" : "non-voter"}`)),
     createElement("td", ...state),
     ...cells.map((children) => createElement("td", "", ...(site.reachable_node_count ? children : [missing]))));
 }
@@ -138,10 +118,6 @@ function createKeyspaceRow(keyspace) {
   return createElement("tr", "", createElement("td", "", keyspace.name), createElement("td", ...state), ...cells.map((text) => createElement("td", "", text)));
 }
 
-function shortenList(texts) {
-  return texts.length > maxListLength ? [...texts.slice(0, maxListLength), `and ${texts.length - maxListLength} more`] : texts;
-}
-
 function createFinding({ severity, title, items, remedy }) {
   const lines = items.map(({ nodes, detail }) => [shortenList(nodes ?? []).join(", "), detail].filter(Boolean).join(": "));
   return createElement("article", severity,
@@ -149,8 +125,15 @@ function createFinding({ severity, title, items, remedy }) {
     createElement("p", "remedy", remedy));
 }
 
-function showText(id, className, text) {
-  updateChildren(Object.assign(document.getElementById(id), { className }), [new Text(text)]);
+// qualifyOutage corrects the finding cluster_down where the rest of the cluster serves, or may serve.
+function qualifyOutage(outage, sites, keyspaces) {
+  const downNames = (keyspaces ?? []).filter((keyspace) => keyspace.down_range_count).map(({ name }) => name);
+  if (downNames.length && !downNames.includes("global")) return { ...outage, title: `Keyspace ${shortenList(downNames).join(", ")} down` };
+  // A refused connection shows that the network works.
+  const voters = sites.filter((site) => site.voter);
+  const silentVoters = voters.filter((site) => !site.reachable_node_count && !site.nodes?.some(({ problem }) => problem?.includes("connection refused")));
+  if (silentVoters.length * 2 <= voters.length) return outage;
+  return { ...outage, title: "This site is cut off, or the cluster is down", remedy: `The other sites may be serving, so open this page at a voter site first. ${outage.remedy}` };
 }
 
 function showCluster({ node, config_version: version, latency_bounds_ms: bounds, sites, findings, keyspaces }) {
@@ -159,6 +142,7 @@ function showCluster({ node, config_version: version, latency_bounds_ms: bounds,
   const total = traffic.reduce(addTraffic);
   const readyCount = sites.filter((site) => site.ready_node_count === site.node_count).length;
   if (findings) {
+    findings = findings.map((finding) => (finding.kind === "cluster_down" ? qualifyOutage(finding, sites, keyspaces) : finding));
     const outage = findings.find(({ kind }) => kind === "cluster_down");
     const severity = findings[0]?.severity ?? (readyCount === sites.length ? "normal" : "warning");
     showText("summary", severity, `${outage ? `${outage.title}: ` : ""}${readyCount} of ${sites.length} sites are ready`);
@@ -171,27 +155,65 @@ function showCluster({ node, config_version: version, latency_bounds_ms: bounds,
     createElement("div", "", createElement("dt", "", name), createElement("dd", "", formatTraffic(getContent, total, bounds)))));
   document.getElementById("keyspace-table").hidden = !keyspaces;
   updateChildren(document.getElementById("keyspaces"), (keyspaces ?? []).map(createKeyspaceRow));
-  updateChildren(document.getElementById("sites"),
-    sites.map((site, index) => createRow(site, describeState(site, findings ?? [], delays), traffic[index], bounds)));
+  const rows = sites.map((site, index) => ({ site, state: describeState(site, findings ?? [], delays), traffic: traffic[index] }))
+    .sort((left, right) => stateOrder.indexOf(left.state[0] || "normal") - stateOrder.indexOf(right.state[0] || "normal"));
+  updateChildren(document.getElementById("sites"), rows.map((row) => createRow(row.site, row.state, row.traffic, bounds)));
+  updateChildren(siteSelector, [new Option("All sites", ""), ...sites.map(({ name }) => new Option(name, name))]);
 }
 
-async function refreshPage() {
+async function fetchDocument(path, timeoutMs) {
+  // A page URL with credentials cannot be the base of a request.
+  const response = await fetch(new URL(path, location.origin + location.pathname), { signal: AbortSignal.timeout(timeoutMs) });
+  if (!response.ok) throw new Error(`status ${response.status}`);
+  return response.json();
+}
+
+let updatedAtMs, lastError;
+
+function showAge() {
+  const ageMs = Date.now() - updatedAtMs;
+  if (!lastError && !(ageMs > requestTimeoutMs)) return;
+  document.body.className = "stale";
+  const age = updatedAtMs ? `The figures are ${formatPeriod(ageMs)} old, from ${formatTime(updatedAtMs)}.` : "";
+  showText("summary", "critical", lastError ? `This node does not answer (${lastError.message}). ${age}` : age);
+}
+
+async function refreshCluster() {
   try {
-    // A page URL with credentials cannot be the base of a request.
-    const url = new URL("dashboard/cluster", location.origin + location.pathname);
-    const response = await fetch(url, { signal: AbortSignal.timeout(requestTimeoutMs) });
-    if (!response.ok) throw new Error(`status ${response.status}`);
-    showCluster(await response.json());
-    document.body.className = "";
+    showCluster(await fetchDocument("dashboard/cluster", requestTimeoutMs));
+    [updatedAtMs, lastError, document.body.className] = [Date.now(), undefined, ""];
   } catch (error) {
-    document.body.className = "stale";
-    showText("summary", "critical", `This node does not answer (${error.message}), so the figures are old`);
+    lastError = error;
+    showAge();
+  }
+}
+
+async function refreshTimeline() {
+  const site = siteSelector.value;
+  try {
+    const timeline = await fetchDocument(`dashboard/timeline?${new URLSearchParams({ site })}`, timelineTimeoutMs);
+    if (site === siteSelector.value) showTimeline(timeline);
+  } catch (error) {
+    showText("coverage", "warning", `The history is not current (${error.message})`);
+  }
+}
+
+async function refreshPeriodically(refresh, intervalMs) {
+  for (;;) {
+    if (!document.hidden) await refresh();
+    await new Promise((resolve) => setTimeout(resolve, document.hidden ? pollIntervalMs : intervalMs));
   }
 }
 
 document.getElementById("headings").append(
   ...["Site", "State", ...Object.keys(trafficColumns), ...Object.keys(siteColumns)].map((name) => createElement("th", "", name)));
-for (;;) {
-  if (!document.hidden) await refreshPage();
-  await new Promise((resolve) => setTimeout(resolve, pollIntervalMs));
-}
+siteSelector.addEventListener("change", refreshTimeline);
+document.addEventListener("click", ({ target }) => {
+  if (!target.matches("button.site")) return;
+  siteSelector.value = target.value;
+  document.getElementById("history").scrollIntoView({ block: "nearest" });
+  refreshTimeline();
+});
+setInterval(showAge, pollIntervalMs);
+refreshPeriodically(refreshCluster, pollIntervalMs);
+refreshPeriodically(refreshTimeline, timelineIntervalMs);

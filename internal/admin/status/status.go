@@ -65,7 +65,7 @@ type Protocol struct {
 	IsPausing bool `json:"is_pausing"`
 	// QueueingLevel is the recent wait for a CPU or the engine, as a multiple of the wait that counts as congestion.
 	QueueingLevel float64 `json:"queueing_level"`
-	// Utilization is the share of its CPUs that the process uses, or of the time that the engine runs, if that is higher.
+	// Utilization is the share of its CPUs or CPU quota that the process uses, or of the time that the engine runs, if that is higher.
 	Utilization float64 `json:"utilization"`
 	// WriteRateLimit is the number of ordinary writes of 2 KiB that a leader admits in a second, or zero if it sets no limit.
 	WriteRateLimit float64 `json:"write_rate_limit"`

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/dev/devcluster"
 	"github.com/leasekv/leasekv/internal/dev/diskfault"
 )
 
@@ -95,7 +96,7 @@ func TestDashboardInChromium(t *testing.T) {
 	page := openPage(t, address.String())
 	page.waitForText(`3 of 3 sites are ready`)
 	page.waitForText(`<b>c</b> · voter, leads \d+\s+Ready[^<]*2/2\s+32/32`)
-	page.evaluateScript(`getSelection().selectAllChildren(document.querySelector("td:nth-child(2)"))`)
+	page.evaluateScript(`getSelection().selectAllChildren(document.querySelector("#sites td:nth-child(2)"))`)
 	d.runUnderLoad("dashboard", func() { page.waitForText(`Read p99\s+≤ [\d.]+ ms\s+Writes/s\s+[1-9]\d*\s+Write p50\s+≤`) })
 	require.Equal(t, "Ready", page.evaluateScript("getSelection().toString()"))
 	d.stopNode("c-0", syscall.SIGKILL)
@@ -110,7 +111,7 @@ func TestDashboardInChromium(t *testing.T) {
 		return page.matchText(`Failed/s\s+[1-9]\d*\s+Reads/s\s+0\s[^W]*Writes/s\s+0\s+Write p50\s+–`)
 	})
 	d.stopNode("a-0", syscall.SIGKILL)
-	page.waitForText(`This node does not answer`)
+	page.waitForText(`This node does not answer.*The figures are \d+ s old`)
 }
 
 func TestDashboardNamesFaultsOfNodesThatRun(t *testing.T) {
@@ -122,6 +123,26 @@ func TestDashboardNamesFaultsOfNodesThatRun(t *testing.T) {
 	require.NoError(t, errors.Join(cluster.SetDiskFault(ctx, "c-0", diskfault.None), cluster.PauseNode(ctx, "d-0")))
 	page.waitForText(`d-0: unreachable: no answer in time`)
 	require.NoError(t, cluster.ResumeNode(ctx, "d-0"))
+}
+
+func TestDashboardShowsEarlierFaultsAndKeyspaces(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := startRegions(t, devcluster.Options{}), t.Context()
+	const secret = "4111111111111111"
+	require.NoError(t, connectToNode(t, cluster, "mumbai-0").Set(ctx, "in:"+secret, secret, 0).Err())
+	page := openPage(t, "http://"+cluster.Nodes[0].AdminAddress)
+	page.waitForText(`(?s)6 of 6 sites are ready.*india\s+Ready\s+in:.*3/3`)
+	require.NoError(t, errors.Join(cluster.KillNode(ctx, "chennai-0"), cluster.KillNode(ctx, "delhi-0")))
+	page.waitForText(`(?s)Keyspace india down.*only in keyspace india.*india\s+4 ranges are down`)
+	page.waitForText(`delhi\s+unreachable\s+[\d:]+\s+(\d\d s|\d+ min \d+ s), ongoing`)
+	require.Contains(t, indiaSites, page.evaluateScript(`document.querySelector("#sites button").innerText`), "a failed site sorts first")
+	require.NoError(t, errors.Join(cluster.StartNode(ctx, "chennai-0"), cluster.StartNode(ctx, "delhi-0")))
+
+	// This node has served no page so far.
+	page.callMethod("Page.navigate", map[string]any{"url": "http://" + cluster.Nodes[1].AdminAddress})
+	page.waitForText(`(?s)seen from paris-0.*delhi\s+unreachable\s+[\d:]+\s+(\d\d s|\d+ min \d+ s)\t`)
+	require.NotEmpty(t, page.evaluateScript(`document.querySelector("figure:nth-child(4) path.primary").getAttribute("d")`))
+	require.NotContains(t, page.evaluateScript("document.documentElement.outerHTML"), secret)
 }
 
 // Only one of the sites has a process.
@@ -138,6 +159,11 @@ func TestDashboardOf40SitesFitsPhoneWidth(t *testing.T) {
 	d.runTool(arguments...)
 	page := openPage(t, "http://"+cluster.FindNode("london-0").AdminAddress)
 	page.requirePhoneLayout(`(?s)1 of 40 sites are ready.*and 34 more: unreachable`)
+	require.Equal(t, "true", page.evaluateScript(`{
+		const container = document.getElementById("sites").closest("div"), getBox = (element) => element.getBoundingClientRect();
+		container.scrollTo(300, 600);
+		container.scrollTop == 600 && getBox(container.querySelector("th")).top >= getBox(container).top && getBox(container.querySelector("td")).left >= getBox(container).left
+	}`), "the headings and the site names stay in view")
 }
 
 // requirePhoneLayout waits for pattern at a width of 390 px, and requires the first finding on the screen.
