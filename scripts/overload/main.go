@@ -24,7 +24,7 @@ type flags struct {
 	CPUs       []int          `name:"cpus" default:"0,1,2,3,4,5,6,7" help:"The CPU of each of the eight nodes. Run this command on others."`
 	Capacity   int            `required:"" help:"Writes a second that the cluster carries. The scenario 'flood' prints the accepted rate."`
 	Duration   time.Duration  `default:"12s" help:"Length of each disturbance."`
-	IsTraced   bool           `name:"trace" help:"Also print the p50, p99 and failures of each second."`
+	IsTraced   bool           `name:"trace" help:"Also print the latencies and the nodes' state in each second."`
 }
 
 func main() {

@@ -70,8 +70,13 @@ func runScenario(ctx context.Context, parsed flags, s scenario) (err error) {
 			return err
 		}
 	}
-	if err := retry.Sleep(ctx, time.Until(disturbedAt.Add(r.Duration+protocol.AnswerTimeout))); err != nil {
-		return err
+	for elapsed := time.Second; elapsed <= r.Duration+protocol.AnswerTimeout; elapsed += time.Second {
+		if err := retry.Sleep(ctx, time.Until(disturbedAt.Add(elapsed))); err != nil {
+			return err
+		}
+		if r.IsTraced {
+			r.printStatuses(elapsed)
+		}
 	}
 	r.printReport(s.name, steadyAt, disturbedAt)
 	if count := r.wrongReplyCount.Load(); count > 0 {
@@ -142,10 +147,15 @@ func (r *run) loadCards() error {
 	return loaders.Wait()
 }
 
-func (r *run) startStream(ctx context.Context, name string, rate int, send sender) {
+func (r *run) addStream(name string) *stream {
 	s := &stream{name: name}
-	s.rate.Store(int64(rate))
 	r.streams = append(r.streams, s)
+	return s
+}
+
+func (r *run) startStream(ctx context.Context, name string, rate int, send sender) {
+	s := r.addStream(name)
+	s.rate.Store(int64(rate))
 	go s.sendRequests(ctx, send)
 }
 
@@ -224,4 +234,15 @@ func (r *run) printReport(name string, steadyAt, disturbedAt time.Time) {
 			fmt.Println(" ", seconds)
 		}
 	}
+}
+
+// printStatuses prints lead/utilization/rate limit of each node that answers, with * if it is congested and its exclusion cause.
+func (r *run) printStatuses(elapsed time.Duration) {
+	fmt.Printf("  %v:", elapsed)
+	for index := range r.cluster.Nodes {
+		if document, err := r.cluster.GetNodeStatus(r.ctx, &r.cluster.Nodes[index]); err == nil {
+			fmt.Printf(" %.0f/%.2f/%.0f%s%s", document.LeadMs, document.Utilization, document.WriteRateLimit, map[bool]string{true: "*"}[document.IsCongested], document.ExclusionCause)
+		}
+	}
+	fmt.Println()
 }

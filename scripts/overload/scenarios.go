@@ -106,8 +106,12 @@ func stallEdgeDisk(ctx context.Context, r *run) error {
 
 func delayEdge(ctx context.Context, r *run) error { return r.cluster.SlowSite(ctx, r.edge.Site, 400) }
 
+// floodEdgeWithReads reads in a closed loop, as a scan of all keys does.
 func floodEdgeWithReads(ctx context.Context, r *run) error {
-	r.startStream(ctx, "excess checks", 20_000, r.sendClientCheck)
+	excess := r.addStream("excess checks")
+	for range 1024 {
+		go excess.repeatRequests(ctx, r.sendClientCheck)
+	}
 	return nil
 }
 

@@ -18,7 +18,7 @@ import (
 // A sender starts one request without blocking, and calls finish with its outcome.
 type sender func(finish func(isSuccess bool))
 
-// stream is an open-loop load.
+// stream is one kind of request, and its outcomes.
 type stream struct {
 	name string
 	rate atomic.Int64
@@ -33,20 +33,34 @@ type sample struct {
 	latency     time.Duration
 }
 
+// sendRequests is an open loop with Poisson arrivals.
 func (s *stream) sendRequests(ctx context.Context, send sender) {
 	for dueAt := time.Now(); ctx.Err() == nil; dueAt = dueAt.Add(time.Duration(rand.ExpFloat64() * float64(time.Second) / float64(s.rate.Load()))) {
 		time.Sleep(time.Until(dueAt))
+		send(s.addSample(dueAt))
+	}
+}
+
+// repeatRequests is a closed loop with one request in flight.
+func (s *stream) repeatRequests(ctx context.Context, send sender) {
+	for outcomes := make(chan bool); ctx.Err() == nil; {
+		finish := s.addSample(time.Now())
+		send(func(isSuccess bool) { outcomes <- isSuccess })
+		finish(<-outcomes)
+	}
+}
+
+func (s *stream) addSample(scheduledAt time.Time) (finish func(isSuccess bool)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := len(s.samples)
+	s.samples = append(s.samples, sample{scheduledAt: scheduledAt})
+	return func(isSuccess bool) {
 		s.mutex.Lock()
-		index := len(s.samples)
-		s.samples = append(s.samples, sample{scheduledAt: dueAt})
-		s.mutex.Unlock()
-		send(func(isSuccess bool) {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			if isSuccess {
-				s.samples[index].latency = time.Since(s.samples[index].scheduledAt)
-			}
-		})
+		defer s.mutex.Unlock()
+		if isSuccess {
+			s.samples[index].latency = time.Since(scheduledAt)
+		}
 	}
 }
 
