@@ -148,7 +148,7 @@ func (r *run) loadCards() error {
 }
 
 func (r *run) addStream(name string) *stream {
-	s := &stream{name: name}
+	s := &stream{name: name, errorCounts: map[string]int{}}
 	r.streams = append(r.streams, s)
 	return s
 }
@@ -167,14 +167,14 @@ func (r *run) startWrites(ctx context.Context, name string, rate int, addresses 
 	return err
 }
 
-func (r *run) sendClientCheck(finish func(bool)) {
+func (r *run) sendClientCheck(finish func(error)) {
 	go func() {
 		keys := drawCardKeys()
 		values, err := r.edgeClient.GetMany(r.ctx, keys...)
 		if err == nil && !bytes.HasPrefix(values[1], []byte(keys[1])) {
 			r.wrongReplyCount.Add(1)
 		}
-		finish(err == nil)
+		finish(err)
 	}()
 }
 
@@ -231,7 +231,9 @@ func (r *run) printReport(name string, steadyAt, disturbedAt time.Time) {
 			for offset := time.Duration(0); offset < r.Duration; offset += time.Second {
 				seconds = append(seconds, s.summarizeInterval(disturbedAt.Add(offset), time.Second))
 			}
-			fmt.Println(" ", seconds)
+			s.mutex.Lock()
+			fmt.Println(" ", seconds, s.errorCounts)
+			s.mutex.Unlock()
 		}
 	}
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -16,15 +17,16 @@ import (
 )
 
 // A sender starts one request without blocking, and calls finish with its outcome.
-type sender func(finish func(isSuccess bool))
+type sender func(finish func(error))
 
 // stream is one kind of request, and its outcomes.
 type stream struct {
 	name string
 	rate atomic.Int64
 
-	mutex   sync.Mutex
-	samples []sample
+	mutex       sync.Mutex
+	samples     []sample
+	errorCounts map[string]int
 }
 
 // sample is one request. Its latency is zero unless it has succeeded.
@@ -43,23 +45,25 @@ func (s *stream) sendRequests(ctx context.Context, send sender) {
 
 // repeatRequests is a closed loop with one request in flight.
 func (s *stream) repeatRequests(ctx context.Context, send sender) {
-	for outcomes := make(chan bool); ctx.Err() == nil; {
+	for outcomes := make(chan error); ctx.Err() == nil; {
 		finish := s.addSample(time.Now())
-		send(func(isSuccess bool) { outcomes <- isSuccess })
+		send(func(err error) { outcomes <- err })
 		finish(<-outcomes)
 	}
 }
 
-func (s *stream) addSample(scheduledAt time.Time) (finish func(isSuccess bool)) {
+func (s *stream) addSample(scheduledAt time.Time) (finish func(error)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index := len(s.samples)
 	s.samples = append(s.samples, sample{scheduledAt: scheduledAt})
-	return func(isSuccess bool) {
+	return func(err error) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if isSuccess {
+		if err == nil {
 			s.samples[index].latency = time.Since(scheduledAt)
+		} else {
+			s.errorCounts[err.Error()]++
 		}
 	}
 }
@@ -104,7 +108,7 @@ type request struct {
 	arguments []string
 	// expectedReply is a part of the correct reply.
 	expectedReply string
-	finish        func(isSuccess bool)
+	finish        func(error)
 }
 
 // connections sends each request once, on the next connection in turn.
@@ -123,7 +127,7 @@ func (r *run) openConnections(addresses []string, count int, greetings ...string
 		}
 		queue, unanswered := make(chan request, maxPipelineDepth), make(chan request, maxPipelineDepth)
 		for _, greeting := range greetings {
-			queue <- request{strings.Fields(greeting), "+OK", func(bool) {}}
+			queue <- request{strings.Fields(greeting), "+OK", func(error) {}}
 		}
 		c.queues = append(c.queues, queue)
 		context.AfterFunc(r.ctx, func() { _ = socket.Close() })
@@ -155,11 +159,12 @@ func (r *run) readReplies(socket net.Conn, unanswered <-chan request) {
 	reader := protocol.Reader{Source: socket}
 	for sent := range unanswered {
 		reply, err := reader.ReadBorrowedReply()
-		isSuccess := err == nil && !protocol.IsErrorReply(reply)
-		if isSuccess && !bytes.Contains(reply, []byte(sent.expectedReply)) {
+		if err == nil && protocol.IsErrorReply(reply) {
+			err = errors.New(string(bytes.TrimSpace(reply)))
+		} else if err == nil && !bytes.Contains(reply, []byte(sent.expectedReply)) {
 			r.wrongReplyCount.Add(1)
 		}
-		sent.finish(isSuccess)
+		sent.finish(err)
 	}
 }
 
@@ -172,13 +177,13 @@ func (c *connections) sendRequest(next request) {
 
 // newWriter sets one of keyCount keys to a value of size bytes, which starts with the key if it fits.
 func (c *connections) newWriter(keyFormat string, keyCount, size int) sender {
-	return func(finish func(bool)) {
+	return func(finish func(error)) {
 		key := fmt.Sprintf(keyFormat, rand.IntN(keyCount))
 		c.sendRequest(request{[]string{"SET", key, drawValue(key, size)}, "+OK", finish})
 	}
 }
 
-func (c *connections) sendCheck(finish func(bool)) {
+func (c *connections) sendCheck(finish func(error)) {
 	keys := drawCardKeys()
 	c.sendRequest(request{append([]string{"MGET"}, keys...), keys[1], finish})
 }
