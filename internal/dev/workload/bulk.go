@@ -71,8 +71,8 @@ func runWithProgress(ctx context.Context, run func(context.Context) error, repor
 func (g *generator) executeWithRetry(ctx context.Context, r request) (value uint64, _ error) {
 	r.isBulk, r.scheduledTime = true, g.getTime()
 	deadline := g.getTime() + g.options.RetryTimeout
-	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		if result := g.executeRequest(r); result.outcome == history.Succeeded {
+	for attemptIndex, backoff := 0, minBackoff; ; attemptIndex, backoff = attemptIndex+1, min(2*backoff, maxBackoff) {
+		if result := g.executeRequest(g.selectRetryTarget(r, attemptIndex)); result.outcome == history.Succeeded {
 			return result.value, nil
 		} else if g.getTime() > deadline {
 			return 0, fmt.Errorf("%s of %s at site %s did not succeed within %v: %s%s", commandFormats[r.command].name,
@@ -82,6 +82,17 @@ func (g *generator) executeWithRetry(ctx context.Context, r request) (value uint
 			return 0, context.Cause(ctx)
 		}
 	}
+}
+
+// selectRetryTarget sends every second attempt of a read to the site's holders in turn. An overloaded node can refuse reads
+// for as long as they are retried there, and the slot map is reloaded too rarely to avoid it.
+func (g *generator) selectRetryTarget(r request, attemptIndex int) request {
+	site := &g.options.Sites[r.siteIndex]
+	if attemptIndex%2 == 1 && r.command.isRead() && r.fixedNode == nil && site.GetHolderIndexes != nil && site.ProxyAddress == "" {
+		holders := site.GetHolderIndexes(r.key.getCard().getSlot())
+		r.fixedNode = g.sites[r.siteIndex].table.Load().nodes[holders[(attemptIndex/2+1)%len(holders)]]
+	}
+	return r
 }
 
 func (g *generator) describeFirstViolation() string {

@@ -92,6 +92,24 @@ func TestVerifyCoversEveryKeyAndCopy(t *testing.T) {
 	require.EqualValues(t, len(olderValues), violationCount)
 }
 
+func TestVerifyReadsAnotherCopyWhileOneRefuses(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, 1, 2)
+	options := cluster.newOptions()
+	require.NoError(t, Load(t.Context(), options))
+	cluster.setIntercept(func(nodeName string, arguments []string) string {
+		if nodeName == "site0-0" && arguments[0] == "MGET" {
+			return "-TRYAGAIN overloaded\r\n"
+		}
+		return ""
+	})
+	options.RetryTimeout = time.Nanosecond
+	_, err := Verify(t.Context(), options, VerifyOptions{ReadsAllCopies: true})
+	require.ErrorContains(t, err, "TRYAGAIN")
+	options.RetryTimeout = 10 * time.Second
+	require.EqualValues(t, options.KeyCount, runVerification(t, options, VerifyOptions{}).KeyCount)
+}
+
 func TestVerifyFindsWriteThatIsLostAfterItsRun(t *testing.T) {
 	t.Parallel()
 	cluster := startFakeCluster(t, 2, 1)
