@@ -25,7 +25,7 @@ import (
 // runOnTopology calls script once every node serves.
 func runOnTopology(t *testing.T, name string, script func(*simulation)) {
 	t.Helper()
-	runSeedOnTopology(t, 1, name, script)
+	runSeedOnTopology(t, *firstSeed, name, script)
 }
 
 func runSeedOnTopology(t *testing.T, seed uint64, name string, script func(*simulation)) {
