@@ -32,6 +32,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [One admission queue that starts open](admission-queue.md)
 - [Excluding a holder that cannot keep up](exclusion.md)
 - [Leases while most voters are saturated](saturated-voters.md)
+- [Admission on machines with steal](stolen-cpu.md)
 - [Admission by transit delay](admission.md)
 - [Overload](overload.md)
 - [A slow machine must delay no other site](slow-machines.md)

@@ -49,6 +49,7 @@ func listSamples() []sample {
 		newSample(Space{WriteBytes: 1 << 20, DeletionBytes: 5 << 20, IsPaused: true}, (*Decoder).ReadSpace),
 		newSample(Refusal{rangelog.RequestID{Origin: 7, Sequence: 9}, Shortage{Node: 3, Resource: 1, IsTransient: true}}, (*Decoder).ReadRefusal),
 		newSample(Pauses{Level: 2, Total: 400 * time.Millisecond}, (*Decoder).ReadPauses),
+		newSample(Steal{40, time.Second, true}, (*Decoder).ReadSteal),
 		newSample(LoadReport{65, time.Second, 300}, (*Decoder).ReadLoadReport),
 		newSample(Subscribe{IsVoterFlag, CopyReport{position, 1 << 41, 3, lineage.Ancestry{1 << 50}}}, (*Decoder).ReadSubscribe),
 		newSample(RegionRelays{3, 300}, (*Decoder).ReadRegionRelays),

@@ -43,6 +43,7 @@ type NodeLoad struct {
 	Utilization  float64
 	// TransitDelay is that of the leader's entries at the node, and ReverseDelay that of the node's own at the leader.
 	TransitDelay, ReverseDelay time.Duration
+	Steal                      StealReport
 }
 
 func (n NodeLoad) hasQueueAbove(utilization float64) bool {
@@ -80,8 +81,9 @@ func (d *CongestionDetector) IsMajority(nodes []NodeLoad, isSelected func(NodeLo
 	return voterBalance > 0 || 2*siteCount > len(d.siteBalances)
 }
 
-// DetectCongestion is called at each renewal.
+// DetectCongestion is called at each renewal. It modifies nodes.
 func (d *CongestionDetector) DetectCongestion(now clock.Instant, timing Timing, nodes []NodeLoad) Congestion {
+	discountStalls(nodes)
 	maxTransitDelay := timing.GetRenewalInterval() // Batching explains that much.
 	congestion := d.detectTransitCongestion(maxTransitDelay, nodes)
 	if d.IsMajority(nodes, func(node NodeLoad) bool { return node.hasQueueAbove(minCongestiveUtilization) }) {
@@ -93,7 +95,7 @@ func (d *CongestionDetector) DetectCongestion(now clock.Instant, timing Timing, 
 		case node.IsCatchingUp:
 		case node.IsLeader && node.hasQueueAbove(SaturatedUtilization):
 			return GeneralCongestion
-		case node.IsVoter && node.hasQueueAbove(SaturatedUtilization):
+		case node.IsVoter && node.hasQueueAbove(SaturatedUtilization) && !node.Steal.HasLongStalls(timing):
 			congestion = max(congestion, MildCongestion)
 		case node.hasQueueAbove(busyUtilization) || node.TransitDelay > maxTransitDelay*3/2:
 			hasQueue = true

@@ -36,14 +36,17 @@ type congestionState struct {
 }
 
 // RecordLoad tells the engine how long work waits for it and for a CPU. Only the Host can measure that.
-func (e *Engine) RecordLoad(sample policy.LoadSample) { e.congestionMonitor.load.AddSample(sample) }
+func (e *Engine) RecordLoad(sample policy.LoadSample) {
+	e.congestionMonitor.load.AddSample(sample)
+	e.slowNode.steal.AddSample(sample)
+}
 
 // getUtilizationPercent counts a full uplink or disk as a full CPU.
 func (e *Engine) getUtilizationPercent() uint64 {
 	if e.congestionMonitor.isCongested && (e.congestionMonitor.isUplinkFull || e.hasDiskQueue()) {
 		return 100
 	}
-	return uint64(100 * e.congestionMonitor.load.Last.Utilization)
+	return uint64(100 * e.slowNode.steal.GetUtilization())
 }
 
 // holderLoad is what a voter knows of a holder's load.
@@ -51,6 +54,7 @@ type holderLoad struct {
 	utilization       float64
 	transitDelay      time.Duration // Of this voter's proposals.
 	lastBulkBacklogAt clock.Instant
+	steal             policy.StealReport
 }
 
 func (e *Engine) buildLoadReport(voter *peer) message.LoadReport {
@@ -60,7 +64,7 @@ func (e *Engine) buildLoadReport(voter *peer) message.LoadReport {
 }
 
 func (e *Engine) receiveLoadReport(s *voterStream, report message.LoadReport) {
-	s.load.utilization, s.load.transitDelay = float64(report.UtilizationPercent)/100, report.TransitDelay
+	s.load.utilization, s.load.transitDelay, s.load.steal = float64(report.UtilizationPercent)/100, report.TransitDelay, policy.StealReport{}
 	if report.BulkBacklog > 0 {
 		s.load.lastBulkBacklogAt = e.clock.now
 	}
@@ -91,7 +95,7 @@ func (e *Engine) summarizeLoad() (load loadSummary) {
 			continue
 		}
 		node := policy.NodeLoad{
-			IsVoter: p.subscribedRangeCount > 0, IsLeader: p == e.self,
+			IsVoter: p.subscribedRangeCount > 0, IsLeader: p == e.self, Steal: s.load.steal,
 			IsCongested: s.isCongested, Utilization: s.load.utilization, TransitDelay: s.load.transitDelay, ReverseDelay: e.getTransitDelay(p),
 		}
 		node.IsCongested = node.IsCongested && s.subscriptionCount > 0 // A relay's one follower would be a majority.

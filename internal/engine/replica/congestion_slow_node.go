@@ -12,6 +12,9 @@ import (
 type slowNodeState struct {
 	pauses      policy.PauseMeter
 	lastCPUTime time.Duration
+	steal       policy.StealMeter
+	// saturatedUntil outlasts the queue that steal has caused, which the hand-over of the leaderships ends.
+	saturatedUntil, lastOtherVoterSlowAt clock.Instant
 	// isSlowVoter is set while this node pauses repeatedly, and most voters do not.
 	isSlowVoter bool
 	// lastLateReleaseAt is when an entry of this leader last waited for longer than a holder's failure explains.
@@ -29,6 +32,7 @@ func (e *Engine) measurePause(interval time.Duration) {
 	previousLevel := e.slowNode.pauses.Level
 	e.slowNode.pauses.AddInterval(interval, runnableTime-(cpuTime-e.slowNode.lastCPUTime))
 	e.slowNode.lastCPUTime = cpuTime
+	e.slowNode.steal.AddTick(interval, e.hasDiskQueue(), e.timing)
 	if previousLevel == policy.RarePauses && e.slowNode.pauses.Level != previousLevel {
 		e.logger.Warn("the process is paused or starved of CPU time repeatedly; check the machine's CPU steal, quota and other processes",
 			"recent_pause_total", e.slowNode.pauses.Total.Truncate(time.Millisecond))
@@ -57,6 +61,30 @@ func (e *Engine) updateSlowVoter() {
 	if e.slowNode.isSlowVoter = false; e.slowNode.pauses.Level >= policy.RepeatedPauses && e.self.subscribedRangeCount > 0 {
 		median := e.getMedianPauseTotal(func(p *peer) bool { return p.subscribedRangeCount > 0 })
 		e.slowNode.isSlowVoter = e.slowNode.pauses.IsOutlier(median, wasSlow)
+	}
+	e.updateStealSaturation()
+	e.slowNode.isSlowVoter = e.slowNode.isSlowVoter || e.clock.now < e.slowNode.saturatedUntil
+}
+
+// updateStealSaturation detects that stalls leave this voter too little CPU time, while the others have under half of its steal.
+// Stalls of single CPUs do not count as pauses, since the other threads keep running.
+func (e *Engine) updateStealSaturation() {
+	steal := e.slowNode.steal.StealReport
+	if steal.Percent == 0 || e.self.subscribedRangeCount == 0 {
+		return
+	}
+	var otherPercentSum, otherCount uint64
+	for _, p := range e.peerList {
+		if s := p.voterStream; p != e.self && p.subscribedRangeCount > 0 && s != nil {
+			if !p.isLive || p.health >= impaired || s.isCongested && !s.load.steal.ExplainsCongestion() {
+				e.slowNode.lastOtherVoterSlowAt = e.clock.now
+			}
+			otherPercentSum, otherCount = otherPercentSum+s.load.steal.Percent, otherCount+1
+		}
+	}
+	if steal.HasStandingQueue && steal.HasLongStalls(e.timing) && 2*otherPercentSum < otherCount*steal.Percent &&
+		e.clock.now.Sub(e.slowNode.lastOtherVoterSlowAt) > e.timing.Period {
+		e.slowNode.saturatedUntil = e.clock.now.Add(5 * e.timing.Period)
 	}
 }
 

@@ -98,6 +98,7 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 			payload = e.appendAttestations(s.settings.AppendChunk(payload, e.settings))
 		}
 		payload = e.buildLoadReport(p).AppendTo(e.buildHolderReport(p).AppendTo(payload))
+		payload = message.Steal(e.slowNode.steal.StealReport).AppendTo(payload)
 		payload = message.Pauses{Level: uint8(e.slowNode.pauses.Level), Total: e.slowNode.pauses.Total}.AppendTo(payload)
 		slowness := e.exclusion.meter.GetSlowness()
 		payload = message.Slowness{Cause: uint8(slowness.Cause), Level: uint8(slowness.Level)}.AppendTo(payload)

@@ -209,6 +209,8 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 		case message.PausesKind:
 			pauses := d.ReadPauses()
 			s.pauses = policy.PauseReport{Level: policy.PauseLevel(pauses.Level), Total: pauses.Total}
+		case message.StealKind:
+			s.load.steal = policy.StealReport(d.ReadSteal())
 		case message.SlownessKind:
 			slowness := d.ReadSlowness()
 			s.slowness = policy.Slowness{Cause: policy.SlowCause(slowness.Cause), Level: policy.SlowLevel(slowness.Level)}

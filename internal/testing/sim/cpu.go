@@ -69,6 +69,9 @@ func (p *process) recordLoad() {
 		p.windowStartedAt, p.busyTime = now, 0
 	}
 	sample := policy.LoadSample{SchedulingDelay: p.node.schedulingDelay, QueueDelay: p.calls.GetDelay(now), Utilization: p.utilization}
+	if share := p.node.stealShare; share > 0 { // The stalls count as the engine's time.
+		sample.StealShare, sample.Utilization = share, min(p.utilization/(1-share), 1)
+	}
 	p.engine.callShards(func(engine *replica.Engine) { engine.RecordLoad(sample) })
 }
 

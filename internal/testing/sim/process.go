@@ -33,6 +33,7 @@ type node struct {
 	uplink, downlink bottleneck
 	// schedulingDelay is only reported to the engine.
 	schedulingDelay time.Duration
+	stealShare      float64 // Set by stealCPUTime.
 	// backups are copies of the disk, and formerHosts the disks that the node has left when it moved.
 	backups, formerHosts []archivedDisk
 

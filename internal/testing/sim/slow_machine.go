@@ -46,3 +46,19 @@ func (p *process) consumeCPU(cost time.Duration) time.Duration {
 	}
 	return resumesAt - now
 }
+
+// stealCPUTime stalls the node for share of duration, as a busy hypervisor does. Most stalls are short.
+func (s *simulation) stealCPUTime(target *node, share float64, duration time.Duration) {
+	target.stealShare, target.schedulingDelay = share, time.Duration(share*float64(20*time.Millisecond))
+	for start := time.Duration(0); start < duration; {
+		stall := s.drawLogDuration(2*time.Millisecond, 150*time.Millisecond)
+		s.schedule(start, func() {
+			if target.process != nil {
+				s.pauseProcess(target.process, stall)
+				target.process.cpuTime += stall // That of its other threads.
+			}
+		})
+		start += stall + s.drawDuration(0, time.Duration(2*float64(stall)*(1-share)/share))
+	}
+	s.schedule(duration, func() { target.stealShare, target.schedulingDelay = 0, 0 })
+}

@@ -8,6 +8,9 @@ var unitMutations = map[string][]mutation{
 	"TestLastStagedChunkInvalidatesCopy": {
 		{"r7-staged-snapshot-keeps-copy-valid", "engine/replica/snapshot_install.go", "if install.isStaged && isLast {", "if false {"},
 	},
+	"TestStallsAloneSlowNoOrdinaryWrite": {
+		{"stalls-count-as-congestion", "engine/policy/congestion.go", "discountStalls(nodes)", ""},
+	},
 	"TestLeaseExpiry": {
 		{"r2-no-pause-margin", "core/lease/holder.go", " - g.pauseMargin", ""},
 	},
