@@ -43,7 +43,18 @@ type changeEvent struct {
 // runChange requests the placement that getTarget returns. command identifies the change, so that repeating an
 // interrupted command resumes it.
 func (f *changeFlags) runChange(ctx context.Context, output io.Writer, getTarget func(*topology.Cluster) (*topology.Cluster, error), command ...string) error {
-	return f.runRequest(ctx, output, membership.NewChange(strings.Join(command, " "), getTarget))
+	configuration, err := config.Load(f.ConfigPath)
+	if err != nil {
+		return err
+	}
+	getCheckedTarget := func(current *topology.Cluster) (*topology.Cluster, error) {
+		target, err := getTarget(current)
+		if err != nil {
+			return nil, err
+		}
+		return target, configuration.CheckAddedNodes(current, target)
+	}
+	return f.runRequest(ctx, output, membership.NewChange(strings.Join(command, " "), getCheckedTarget))
 }
 
 func (f *changeFlags) runRequest(ctx context.Context, output io.Writer, request membership.Request) error {

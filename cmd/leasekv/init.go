@@ -64,6 +64,9 @@ func (c *initCommand) Run(output io.Writer) error {
 	if err != nil {
 		return err
 	}
+	if err := configuration.CheckMemoryLimit(); err != nil {
+		return err
+	}
 	if err := disk.CreateDirectory(disk.OS{}, filepath.Dir(c.ConfigPath), 0o755); err != nil {
 		return err
 	}

@@ -54,6 +54,7 @@ func (s *server) buildStatus(getProtocol func(*replica.Engine) status.Protocol) 
 	result.Clients = s.clients.GetStatistics()
 	result.DroppedLogLineCount = s.options.GetDroppedLogLineCount()
 	s.capacity.addToStatus(&result)
+	s.addMemoryShortage(&result.Storage)
 	for rangeID := range topology.RangeID(cluster.CountAllRanges()) {
 		result.StoredKeyCount += s.store.CountKeys(rangeID)
 	}

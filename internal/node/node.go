@@ -96,6 +96,8 @@ type server struct {
 	isRemoved    atomic.Bool
 	hadClusterID bool // When this process started.
 	slotMonitor  slotmonitor.Monitor
+
+	memoryRequirement atomic.Pointer[cachedMemoryRequirement]
 }
 
 // Run serves until ctx ends, and then stops without stalling the other nodes. It returns earlier, with the
@@ -125,7 +127,8 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 	}()
 	for _, open := range []func() (func() error, error){
-		s.openCredentials, s.openDirectory, s.openReserve, s.loadSettings, s.watchCredentials, s.readLimits, s.openLog, func() (func() error, error) { return s.openStore(ctx) },
+		s.openCredentials, s.openDirectory, s.openReserve, s.loadSettings, s.watchCredentials, s.raiseMemoryLimit, s.readLimits,
+		s.openLog, func() (func() error, error) { return s.openStore(ctx) },
 		s.openChangeHistory, s.openClock, s.resolveAddresses, s.openTransport, s.openShards,
 		s.startChangeStream, s.startCapacityChecks,
 		s.startMembership, s.startRecoveryRoutes, s.startDashboard, s.startRoundTripRoute, s.createClientServer, s.startHealthChecks, s.serveAdmin, s.serveClients,

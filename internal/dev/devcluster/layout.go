@@ -155,6 +155,23 @@ func (m *Manifest) reuseLayout(options Options) (*config.File, error) {
 	return file, errors.Join(errs...)
 }
 
+// ensureMemoryLimit raises the default memory_limit of a new cluster to what its voters need, and refuses a lower one in settings.
+func (m *Manifest) ensureMemoryLimit(file *config.File, configuration *config.Config, settings []string) (*config.Config, error) {
+	requiredBytes := config.FindMaxMemoryRequirement(configuration.Cluster).GetBytes()
+	if configuration.MemoryLimit >= requiredBytes {
+		return configuration, nil
+	}
+	file.MemoryLimit = fmt.Sprintf("%dMiB", requiredBytes>>20)
+	if err := file.ApplySettings(settings); err != nil {
+		return nil, err
+	}
+	configuration, err := file.BuildAt(m.GetConfigPath())
+	if err != nil {
+		return nil, err
+	}
+	return configuration, configuration.CheckMemoryLimit()
+}
+
 // prepareDirectory writes everything that the nodes need, for a new or an existing cluster, except the manifest.
 func (m *Manifest) prepareDirectory(options Options) (*config.Config, error) {
 	prepareLayout := m.reuseLayout
@@ -173,6 +190,9 @@ func (m *Manifest) prepareDirectory(options Options) (*config.Config, error) {
 		return nil, err
 	}
 	configuration, err := file.BuildAt(m.GetConfigPath())
+	if err == nil && len(m.Nodes) == 0 {
+		configuration, err = m.ensureMemoryLimit(file, configuration, options.Settings)
+	}
 	if err != nil {
 		return nil, err
 	}

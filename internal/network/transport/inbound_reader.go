@@ -6,7 +6,8 @@ import (
 	"sync"
 )
 
-const readBufferSize = 64 << 10
+// readBufferSize is the size of a TLS record, which is the most that one read returns. It also holds any datagram segment.
+const readBufferSize = 16 << 10
 
 // inboundReader delivers the messages of one connection and of its datagram session in order. It reads
 // one of the two up to a switchMarker and then the other, which is the order in which the messages were sent.
