@@ -38,6 +38,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [A slow machine must delay no other site](slow-machines.md)
 - [One client's traffic hurts only itself](client-isolation.md)
 - [Running out of capacity](capacity.md)
+- [Memory for peers](peer-memory.md)
 - [Voters with full disks](full-disks.md)
 - [One diagnosis](health.md)
 - [The dashboard's history](dashboard-history.md)
