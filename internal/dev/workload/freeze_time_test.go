@@ -48,7 +48,7 @@ func TestProbesFreezeFreshKeys(t *testing.T) {
 	cluster := startFakeCluster(t, 2, 1)
 	writtenKeys := map[string]bool{}
 	cluster.setIntercept(func(_ string, arguments []string) string {
-		if key := arguments[1]; arguments[0] == "SET" && glob.Match([]byte(ProbeKeyPattern), []byte(key)) {
+		if key := arguments[1]; arguments[0] == "SET" && glob.Match([]byte("*:probe-*:freeze"), []byte(key)) {
 			if writtenKeys[key] {
 				t.Errorf("the probe writes %s, expected a fresh freeze flag", key)
 			}
@@ -67,6 +67,16 @@ func TestProbesFreezeFreshKeys(t *testing.T) {
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
 	require.Greater(t, len(writtenKeys), 16)
+}
+
+func TestEvenProbeKeyPatternMatchesEverySecondProbe(t *testing.T) {
+	for number := range cardID(20) {
+		isMatch := func(card cardID) bool {
+			return glob.Match([]byte(EvenProbeKeyPattern), card.getKey(freezeField).appendName(nil, 1))
+		}
+		require.Equal(t, number%2 == 0, isMatch(firstProbeCard+number))
+		require.False(t, isMatch(number))
+	}
 }
 
 func TestFreezeDelayIsMaximumOverProcesses(t *testing.T) {

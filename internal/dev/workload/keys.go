@@ -49,8 +49,8 @@ func (k keyID) isAbsent() bool { return k.getField() == tokenField && k.getCard(
 // keyPrefix separates every key of the workload from the application's. It is outside the hash tag.
 const keyPrefix = "leasekv:bench:"
 
-// ProbeKeyPattern matches the keys of the freeze probe. Their names contain the run ID, so each is written only once.
-const ProbeKeyPattern = keyPrefix + "*:probe-*:freeze"
+// EvenProbeKeyPattern matches every second key of each site's freeze probe. Their names contain the run ID, so each is written only once.
+const EvenProbeKeyPattern = keyPrefix + "*[02468]}:probe-*:freeze"
 
 // appendPrefix appends the part that the card's keys share, which ends with the hash tag.
 func (c cardID) appendPrefix(buffer []byte) []byte {
