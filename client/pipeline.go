@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasekv/leasekv/internal/base/fanout"
 	"github.com/leasekv/leasekv/internal/redis/routing"
 )
 
@@ -56,14 +57,14 @@ func (p *pipeline) runQueuedSlots(ctx context.Context) {
 	readIndexesByInterval := make(map[routing.Slot][]int)
 	for slot, indexes := range p.indexesBySlot {
 		if slices.ContainsFunc(indexes, func(index int) bool { return p.commands[index].isWrite() }) {
-			groups.Go(func() error { p.runInOrder(ctx, indexes); return nil })
+			fanout.StartTask(&groups, func() error { p.runInOrder(ctx, indexes); return nil })
 		} else {
 			firstSlot := p.client.router.GetFirstSlot(slot)
 			readIndexesByInterval[firstSlot] = append(readIndexesByInterval[firstSlot], indexes...)
 		}
 	}
 	for _, indexes := range readIndexesByInterval {
-		groups.Go(func() error { p.runInOrder(ctx, indexes); return nil })
+		fanout.StartTask(&groups, func() error { p.runInOrder(ctx, indexes); return nil })
 	}
 	_ = groups.Wait() // The results have the errors.
 	clear(p.indexesBySlot)

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasekv/leasekv/internal/base/fanout"
 	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/dev/history"
 )
@@ -42,7 +43,7 @@ func runConcurrently[T any](ctx context.Context, window int, items iter.Seq[T], 
 		if groupCtx.Err() != nil {
 			break
 		}
-		group.Go(func() error { return handle(groupCtx, item) })
+		fanout.StartTask(group, func() error { return handle(groupCtx, item) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
