@@ -2,7 +2,7 @@
 
 At 300 million keys, a `SCAN` would have taken ten hours, a node's copy half an hour, and an import 86 minutes. The targets without a WAN were 60,000 keys a second, 500 MB/s and 150,000 keys a second.
 
-All figures are from four CPUs of a virtual machine with a load average of 20 to 45, which the nodes and the client shared. The CPU time of one binary varied by a factor of two within the hour,
+[The last section](#on-an-idle-machine) has the results on an idle machine. All other figures are from four CPUs of a virtual machine with a load average of 20 to 45, which the nodes and the client shared. The CPU time of one binary varied by a factor of two within the hour,
 so only the alternating runs can be compared.
 
 ## SCAN
@@ -79,3 +79,14 @@ The timeouts of the node and the data tools, and the loops of cursors, repairs, 
 | The search for expired keys | It read a whole index page for one due key. With 8 million keys that expire within an hour, one second's search took 21 to 22 ms | A bound for each sixteenth of a page: 8 to 11 ms, for 64 bytes a page |
 
 The search still loads one bound for each page, and `DBSIZE` repeats it for each range with a due key. Nodes that start together also start their digests together, so a holder can keep up to 32 cursors open until it has read them all.
+
+## On an idle machine
+
+`scripts/bulk/measure-disk.sh 1000000` and `scripts/bulk/measure-rates.sh 1000000`, three runs on 32 AMD EPYC cores with one virtual disk:
+
+| | Result | Target |
+|---|---|---|
+| `SCAN`, keys a second | 76,000; 86,600; 77,000 | 60,000: met |
+| The copy from one source, MB/s | 489; 533; 474 | 500: missed twice, by 2 and 5% |
+| Import into three voters, keys a second | 50,700; 52,600; 59,100 | 150,000: missed |
+| Restore | 53,700; 74,500; 75,000 | 150,000: missed |

@@ -72,6 +72,24 @@ An entry costs far more than a small value, and there are only 16,384 slots, so 
 There, no check waited, and every single freeze took effect within 350 ms. On the four real CPUs, single freezes kept 254 and 315 ms, but the check p99 rose from 3 to 25 ms.
 The lead is longer during such a rise, so other writes take up to 300 ms more, and so do the reads that wait for a single freeze.
 
-**Open: checks are slower during a mass freeze.** Shared CPUs seemed to explain that, but on 32 quiet cores the p99 of those seconds was still 61, 25 and 20 ms, and the slowest check took 114, 57 and 52 ms.
-The cause is not known. The generator starts 16,384 goroutines in the process that times the checks, and the runs had no control that would tell its delays from the nodes'.
-The next measurement is the example as a separate process, beside `bench` with its control, and with the causes of `slow reads` from the nodes' logs.
+### The checks waited in the process that sent the freeze
+
+On 32 quiet cores, the check p99 during a mass freeze was still 61, 25 and 20 ms, so shared CPUs were the wrong guess. `scripts/measure-mass-freeze.sh` adds the control, and can freeze from another process.
+The control was as slow as the checks, at all sites and only in the first second, and the nodes logged no more slow reads than beside the other process. The cause was one loop in `bench` that started 16,384 goroutines,
+behind which its checks waited. `RunPipeline` had the same loop, so it would have delayed the checks of any application that also froze cards.
+
+Three runs each on 32 quiet cores, in ms. The first row is from another machine of the same kind:
+
+| Who freezes, and how it starts the batches | Seconds | Check p99 of the first second | Of the worst second | Lateness of a timer in the freezing process, p99 |
+|---|---|---|---|---|
+| `bench`, in one loop | 2.9, 2.8, 3.0 | 197, 45, 61 | The same | 129, 13, 19 |
+| `bench`, spread over a second | 2.8, 3.0, 2.8 | 1.9, 2.6, 1.9 | 3.3, 3.6, 3.8 | 0.9, 1.0, 0.9 |
+| **`bench`, each once the last has started** | 2.9, 2.9, 2.9 | 1.8, 1.9, 2.3 | 4.6, 3.1, 3.1 | 1.5, 0.9, 1.0 |
+| The example, in one loop | 3.7, 3.3, 3.5 | 3.3, 2.8, 2.8 | 3.3, 3.6, 2.8 | 32, 34, 35 |
+| **The example, each once the last has started** | 3.5, 3.4, 3.8 | 4.6, 3.3, 4.6 | 4.6, 4.1, 4.6 | 1.7, 1.4, 1.5 |
+
+The wait for each start was chosen over the pacing, because it needs no rate. The example's rows had an added goroutine that timed a timer every 2 ms; without it, the first machine took 3.0, 3.2 and 2.9 s.
+
+**A check p99 of 2 ms is still missed.** It is 1.0 to 1.4 ms in the seconds before and after the freeze of `bench`, and about 3 ms while the nodes apply 50,000 keys a second. Over all 6 s, the sites' checks had 2.0 to 3.4 ms,
+and their controls, which do no work, 1.5 to 3.6. So the rest is probably a wait for a processor, and not one for a lease or a write. Up to four nodes also collect garbage in those seconds, for 4 to 25 ms.
+The leaders slow a bulk load only once reads near 5 ms. A lower threshold was not tried: the simulator's ramp alone takes 2.3 of the 3 s, so the two goals leave little room together.

@@ -17,17 +17,32 @@ and returned the value. Hedges, fallbacks, `SCAN` and the data tools also choose
 
 ## Write latency
 
-With round trips of 20 ms, a write at a site that is not the leader needs 10 ms to reach it, a lead of 37 to 42 ms, half a step of the visibility grid (6 ms)
-and twice the clock bound (2 ms). That is 55 to 60 ms before any processing. Four nodes with their data in memory, on three CPUs of a busy machine, had these medians
-in four consecutive periods of 8 s, for nine sequential clients:
+The median is [61 to 62 ms](../docs/benchmarks.md#regional-keyspaces) with round trips of 20 ms, and the target is 60. Three voter sites at that distance give the same figure without a keyspace, so the measurements here use those,
+with their data in memory, on three CPUs. The latencies form two groups:
 
-| Writes | p50, ms | p99, ms |
+| Step, ms | Two writes in three: another site leads | One in three: the client's site leads |
 |---|---|---|
-| Scheduled, the default | 65, 64, 63, 69 | 90, 86, 80, 93 |
-| Under `visibility.unscheduled_keys` | 37, 37, 38, 38 | 54, 53, 56, 55 |
+| To the leader | 10 | 0 |
+| [Ruling out a pause](bugs/write-outlives-machine-pause.md) of the leader's machine | 0 | A round trip: 20 |
+| The lead: three hops of 10, 3.5 for flushes and syncs, 2 for the leader's clock interval, and 2.5 up to the slowest samples | 38 | 38 |
+| To the next step of the grid | 0 to 12 | 0 to 12 |
+| Until the clock is certainly past that step, and the reply | About 4 | About 4 |
+| Sum | 52 to 64 | 62 to 74 |
 
-So the target of 60 ms is missed by 3 to 9 ms there, and by more with [eight nodes on those CPUs](../docs/benchmarks.md#regional-keyspaces). A grid of half the length would save 3 ms,
-but double the share of a busy key's reads that wait for the clock. It was not tried, because checks matter more. Unscheduled writes make reads of their keys wait instead.
+So the writes that should be the fastest are the slowest, and the median is the 75th percentile of the first group.
+The first guess was that late timers made batches miss their step, since they leave only 0.5 ms before it. In the steady state only 1 to 2% did.
+
+Each change by itself, in three alternating runs of `bench --direct`. The first columns have 100 writes a second of uniform keys, and the last has 300 writes and 6,000 reads a second of Zipf keys:
+
+| Change | Write p50 | Write p99 | Check p99 | Verdict |
+|---|---|---|---|---|
+| None | 60.9, 60.9, 60.9 | 77, 77, 77 | 1.92, 1.84, 1.89 | Kept |
+| No check for a pause | 54.8, 54.3, 54.8 | 65, 64, 64 | Not run | It loses writes. It only shows the price of that rule: 6 ms |
+| A grid of 6 ms | 56.3, 55.8, 56.3 | 72, 71, 72 | 2.14, 2.21, 2.50 | More reads meet a step, and wait for the clock |
+| A lead without the leader's clock interval | 58.9, 58.9, 58.9 | 75, 75, 75 | 2.02, 1.98, 2.34 | That interval looks counted twice, but is the only margin for an entry that is later than the estimate |
+
+Either of the last two meets the target, and takes the check p99 from below its own target of 2 ms to that or above. Checks matter more, so neither was adopted, and no time was found that serves nothing.
+Writes under `visibility.unscheduled_keys` took 37 to 38 ms, and make the reads of their keys wait instead.
 
 ## Faults found by tests
 
