@@ -47,6 +47,17 @@ Each comes from a way in which a repeated run could stop a healthy cluster.
 - An invalid `cluster.toml` would stop each node at its next restart, so the command loads it before any copy.
 - Ansible treats a failed inventory script as a warning, and then succeeds with no hosts. The first play fails instead.
 
+The first version failed in these ways:
+
+| Case | Result | Now |
+|---|---|---|
+| The host's `cluster.toml` is UTF-16 | `grep` found no `deployment_id`, so a second `init` replaced the credentials of a running node | The file is reduced to ASCII first |
+| One host fails or is unreachable | `any_errors_fatal` kept a revocation from all others | Only that host fails |
+| `cert revoke` of a member | `ca.crl` arrived before the new certificate, and the voter had no peers for about 3 s | The certificate is copied first |
+| A drop-in names `/usr/local/bin/leasekv` | The upgrade renames that file, so the node could not have started | Refused before any restart |
+| `dpkg` is interrupted on a new host | The binary exists, so the next run skipped the package, whose user may be missing | A host without `node.env` gets the package again |
+| `upgrade.yml` is interrupted after the last restart | The next run checked no node's health | It ends with `leasekv wait` |
+
 ## Test
 
 A stub for `systemctl` would have left the unit, its sandbox and the maintainer scripts untested. `systemd-nspawn` boots the real systemd from an overlay of the machine's own root directory, so the test downloads no image.

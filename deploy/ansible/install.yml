@@ -2,11 +2,11 @@
 # On an installed node it only updates the files: it changes no package, and starts or restarts no node that has data.
 - ansible.builtin.import_playbook: check_inventory.yml
 
+# A failed host does not stop the others, so that a revocation reaches every host that is up.
 - name: Install the nodes
   hosts: leasekv
   gather_facts: false
   become: true
-  any_errors_fatal: true
   tasks:
     # The command prints a report unless the file is invalid, even if no node answers.
     - name: Validate cluster.toml
@@ -19,11 +19,15 @@
       changed_when: false
       failed_when: validation.stdout == ''
 
+    # node.env is written after the package is installed, so a repeated run completes an interrupted dpkg.
+    # tr deletes white space, quotes, a byte order mark and the zero bytes of UTF-16.
     - name: Read the existing installation
       ansible.builtin.shell: |
-        if [ -x /usr/bin/leasekv ] || [ -x /usr/local/bin/leasekv ]; then echo installed; fi
+        if [ -x /usr/local/bin/leasekv ] || { [ -x /usr/bin/leasekv ] && [ -e /etc/leasekv/node.env ]; }; then echo installed; fi
         if [ -d /var/lib/leasekv ] && [ -n "$(ls -A --ignore=lost+found /var/lib/leasekv)" ]; then echo has_data; fi
-        grep -hs -e '^LEASEKV_NODE=' -e '^deployment_id' /etc/leasekv/node.env /etc/leasekv/cluster.toml || true
+        for file in /etc/leasekv/node.env /etc/leasekv/cluster.toml; do
+          if [ -e $file ]; then LC_ALL=C tr -cd '[:graph:]\n' < $file | tr -d '\042\047' | grep -e '^LEASEKV_NODE=' -e '^deployment_id=' || true; fi
+        done
       register: installation
       changed_when: false
       check_mode: false
@@ -33,7 +37,7 @@
       ansible.builtin.assert:
         that:
           - installation.stdout_lines | select('match', 'LEASEKV_NODE=') | reject('eq', 'LEASEKV_NODE=' ~ inventory_hostname) | list == []
-          - installation.stdout | regex_findall('deployment_id\W+(\w+)') | reject('eq', leasekv_deployment_id) | list == []
+          - installation.stdout | regex_findall('(?m)^deployment_id=(\w+)') | reject('eq', leasekv_deployment_id) | list == []
         fail_msg: >-
           /etc/leasekv has {{ installation.stdout_lines | select('search', '=') | join(', ') }}, expected node {{ inventory_hostname }}
           of deployment {{ leasekv_deployment_id }}. To reuse the host, stop leasekv and delete /etc/leasekv and /var/lib/leasekv.

@@ -26,11 +26,14 @@ def sort_nodes(config):
 
 
 def list_files(config_path, credentials_directory, node_name):
-    """Returns the files of one node. The order is that of a CA rotation, because a running node reloads each file."""
+    """Returns the files of one node, in an order that lets it start after each.
+
+    Its certificates precede the ca.crl that revokes their predecessors, and ca.crl precedes the ca.crt that retires its signer.
+    """
     source = config_path.parent / credentials_directory
     destination = NODE_CONFIG_DIRECTORY / credentials_directory
     client_port_certificate = f"client-port/{node_name}.pem"
-    modes = {"ca.crl": "0644", "ca.crt": "0644", "users.toml": "0600", f"nodes/{node_name}.pem": "0600", client_port_certificate: "0600"}
+    modes = {f"nodes/{node_name}.pem": "0600", client_port_certificate: "0600", "ca.crl": "0644", "ca.crt": "0644", "users.toml": "0600"}
     optional_names = {"ca.crl", client_port_certificate}
     return [{"source": str(config_path), "destination": str(NODE_CONFIG_DIRECTORY / "cluster.toml"), "mode": "0644"}] + [
         {"source": str(source / name), "destination": os.path.normpath(destination / name), "mode": mode}

@@ -74,6 +74,16 @@
         fail_msg: /etc/systemd/system/leasekv.service differs from every released unit. Restore it, and put the edits in a drop-in with systemctl edit leasekv.
         quiet: true
 
+    - name: Refuse a drop-in that names the binary that is to be renamed
+      ansible.builtin.shell: |
+        if grep -s '^[^#;]*/usr/local/bin/leasekv\b' /etc/systemd/system/leasekv.service.d/*.conf; then
+          echo 'A drop-in names /usr/local/bin/leasekv. Write leasekv without a directory, which finds either binary.' >&2
+          exit 1
+        fi
+      when: manual_unit.stat.exists
+      changed_when: false
+      check_mode: false
+
     - ansible.builtin.import_tasks: tasks/copy_package.yml
 
 # The package is installed only here, so that a node that crashes meanwhile restarts with its previous release.
@@ -126,11 +136,11 @@
   any_errors_fatal: true
   run_once: true
   tasks:
+    # An interrupted run may have left its last node with the release, but not healthy.
     - name: Wait until every node is healthy
       ansible.builtin.command:
         argv: ["{{ leasekv_command }}", wait, --config, "{{ leasekv_config }}", --timeout, "{{ leasekv_timeout_seconds }}s"]
       delegate_to: localhost
-      when: leasekv_finish | bool
       changed_when: false
 
     - name: Raise the cluster version, which ends the possibility of a downgrade

@@ -53,11 +53,12 @@ func (e environment) startHost(t *testing.T, number int) host {
 	h.directory = filepath.Join(e.hostDirectory, h.address)
 	name := fmt.Sprint("host", number)
 	runScript(t, e.hostDirectory, `
-		mkdir -p $1/{changes,work,root} && cd $1
+		mkdir -p $1/{changes,work,root}; cd $1
 		mount -t overlay overlay -o lowerdir=/,upperdir=$PWD/changes,workdir=$PWD/work root
 		rm -rf root/etc/systemd/system/* root/etc/machine-id root/usr/sbin/policy-rc.d
+		rm -rf root/{etc,var/lib,usr/bin,usr/local/bin}/leasekv
 		systemd-machine-id-setup --root root
-		touch network && unshare --net=network ip link set lo up
+		touch network; unshare --net=network ip link set lo up
 		ip link add $2 type veth peer name eth0 netns $PWD/network
 		ip link set $2 master bridge0 up
 		nsenter --net=network sh -c "ip address add $1/24 dev eth0 && ip link set eth0 up"`, h.address, name)

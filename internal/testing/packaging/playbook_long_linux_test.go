@@ -42,7 +42,8 @@ func (d deployment) runPlaybook(t *testing.T, name string, arguments ...string) 
 		append([]string{"--inventory", d.getPath("deploy/ansible/inventory.py"), "--user", "root", d.getPath("deploy/ansible/" + name)}, arguments...)...)
 	command.Dir = d.directory
 	command.Env = append(os.Environ(), "LC_ALL=C.UTF-8", "ANSIBLE_HOME="+filepath.Join(d.directory, ".ansible"), "HOST_DIRECTORY="+d.hostDirectory,
-		"ANSIBLE_SSH_EXECUTABLE="+d.getPath("internal/testing/packaging/testdata/ssh"), "ANSIBLE_SSH_TRANSFER_METHOD=piped")
+		"ANSIBLE_SSH_EXECUTABLE="+d.getPath("internal/testing/packaging/testdata/ssh"), "ANSIBLE_SSH_TRANSFER_METHOD=piped",
+		fmt.Sprint("ANSIBLE_TIMEOUT=", waitTimeout.Seconds()))
 	startTime := time.Now()
 	output, err := command.CombinedOutput()
 	t.Logf("%s %q took %.1f s", name, arguments, time.Since(startTime).Seconds())
@@ -64,6 +65,14 @@ func (d deployment) requirePlaybookFailure(t *testing.T, expectedOutput, name st
 	require.Contains(t, output, expectedOutput)
 }
 
+// requireFileAtHosts checks that every host has the operator's version of the file called name.
+func (d deployment) requireFileAtHosts(t *testing.T, name string) {
+	t.Helper()
+	for _, host := range d.hosts {
+		runScript(t, d.directory, "cmp $1 $2/changes/etc/leasekv/$1", name, host.directory)
+	}
+}
+
 func (d deployment) getStartTimes(t *testing.T) map[string]int64 {
 	startTimes := map[string]int64{}
 	for name, host := range d.hosts {
@@ -76,6 +85,7 @@ func (e environment) testInventory(t *testing.T) {
 	d := deployment{environment: e, directory: e.createDirectory(t)}
 	script := e.getPath("deploy/ansible/inventory.py")
 	runScript(t, d.directory, `$1/leasekv init --site a:a:127.0.1.1,127.0.1.2 --site b:b:127.0.2.1,127.0.2.2 --site c:c:127.0.3.1,::1 --voters a --base-port 7100
+		$1/leasekv cert revoke a-0
 		iconv -t UTF-16 cluster.toml > utf16.toml
 		sed s/127.0.2.2:/127.0.2.1:/ cluster.toml > shared.toml`, e.releaseDirectory)
 	var inventory struct {
@@ -85,6 +95,7 @@ func (e environment) testInventory(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(runScript(t, d.directory, "LEASEKV_CONFIG=utf16.toml $1 --list", script)), &inventory))
 	require.Equal(t, []string{"b-0", "c-0", "b-1", "c-1", "a-0", "a-1"}, inventory.Leasekv.Hosts)
 	require.Equal(t, "::1", inventory.Meta.Hostvars["c-1"]["ansible_host"])
+	require.Regexp(t, `nodes/a-0\.pem.*ca\.crl.*ca\.crt`, fmt.Sprint(inventory.Meta.Hostvars["a-0"]["leasekv_files"]), "order of the copies")
 	require.Contains(t, runScript(t, d.directory, "! LEASEKV_CONFIG=shared.toml $1 --list 2>&1", script), "b-0 and b-1 share the host 127.0.2.1")
 
 	runScript(t, d.directory, "ln -s $1 release; sed -i '1i unknown_setting = 1' cluster.toml", e.releaseDirectory)
@@ -103,7 +114,8 @@ func (e environment) testInstall(t *testing.T) {
 			"nodes/" + name + ".pem leasekv 600", "users.toml leasekv 600",
 		}, strings.Split(host.runScript(t, `find /etc/leasekv -type f -printf '%P %u %m\n' | sort`), "\n"))
 		require.Equal(t, "etc/leasekv/client-port/"+name+".pem\netc/leasekv/nodes/"+name+".pem",
-			runScript(t, filepath.Join(host.directory, "changes"), "grep -rlI -D skip 'PRIVATE KEY' * | sort"), "files with a private key")
+			// The running node renames and deletes files, for which grep exits with status 2 after searching all others.
+			runScript(t, filepath.Join(host.directory, "changes"), "{ grep -rlI -D skip 'PRIVATE KEY' * || test $? = 2; } | sort"), "files with a private key")
 		require.Equal(t, "enabled\nleasekv", host.runScript(t, "systemctl is-enabled leasekv; stat -c %U /proc/$(systemctl show --value --property MainPID leasekv)"))
 		require.Contains(t, host.runScript(t, "/lib/systemd/systemd-sysctl --cat-config"), "net.core.rmem_max = 16777216")
 	}
@@ -117,6 +129,8 @@ func (e environment) testInstall(t *testing.T) {
 	paris.runScript(t, "dpkg --install /var/cache/leasekv.deb")
 
 	added := e.startHost(t, 12)
+	runScript(t, d.directory, "cp release/leasekv.deb $1/root", added.directory)
+	added.runScript(t, "dpkg --unpack /leasekv.deb") // The state after an interrupted installation.
 	addition := exec.CommandContext(t.Context(), filepath.Join(e.releaseDirectory, "leasekv"), "site", "add", "tokyo", "--region", "asia", "--host", added.address)
 	addition.Dir, addition.Stderr = d.directory, t.Output()
 	require.NoError(t, addition.Start())
@@ -131,6 +145,11 @@ func (e environment) testInstall(t *testing.T) {
 	added.runScript(t, "dpkg --purge leasekv")
 	require.Equal(t, "inactive", added.runScript(t, "systemctl is-active leasekv || true; find /etc/systemd/system /usr/bin -name 'leasekv*'"))
 	require.NotEmpty(t, added.runScript(t, "ls /var/lib/leasekv"))
+
+	// A revocation reaches the other hosts while one is unreachable.
+	runScript(t, d.directory, "rm $1/init.pid; release/leasekv cert revoke tokyo-0", added.directory)
+	d.requirePlaybookFailure(t, "[tokyo-0]: UNREACHABLE", "install.yml")
+	d.requireFileAtHosts(t, "ca.crl")
 }
 
 // installPreviousRelease follows the manual of previousRelease, which had no package.
@@ -185,14 +204,21 @@ func (e environment) testFailedUpgrade(t *testing.T) {
 
 	other := deployment{environment: e, directory: e.createDirectory(t)}
 	runScript(t, other.directory, "ln -s $1/release . && release/leasekv init --hosts $1/hosts --voters london", d.directory)
-	other.requirePlaybookFailure(t, "To reuse the host", "install.yml", "--limit", "paris-0")
+	d.hosts["paris-1"].runScript(t, `cd /etc/leasekv; sed 's/^/ /; s/$/\r/' cluster.toml | iconv -f UTF-8 -t UTF-16 > utf16.toml; mv utf16.toml cluster.toml`)
+	other.requirePlaybookFailure(t, "To reuse the host", "install.yml")
+	d.requireFileAtHosts(t, "ca.crt")
 
 	first.runScript(t, "echo '# edited' >> /etc/systemd/system/leasekv.service")
 	d.requirePlaybookFailure(t, "differs from every released unit", "upgrade.yml", "--limit", "paris-0")
 	first.runScript(t, "sed -i '$d' /etc/systemd/system/leasekv.service")
 
+	const dropInScript = `cd /etc/systemd/system; mkdir -p leasekv.service.d; printf '[Service]\n%s\n' > leasekv.service.d/fault.conf`
+	first.runScript(t, fmt.Sprintf(dropInScript, "ExecStartPre=/usr/local/bin/leasekv --version"))
+	d.requirePlaybookFailure(t, `"stderr": "A drop-in names /usr/local/bin/leasekv`, "upgrade.yml", "--limit", "paris-0")
+	requireUnchanged("paris-0")
+
 	// The first node fails to start, so no other node may be stopped: neither by that run, nor by one that omits the node.
-	first.runScript(t, `cd /etc/systemd/system; mkdir leasekv.service.d; printf '[Service]\nExecStartPre=/bin/false\nRestart=no\n' > leasekv.service.d/fault.conf`)
+	first.runScript(t, fmt.Sprintf(dropInScript, `ExecStartPre=/bin/false\nRestart=no`))
 	d.requirePlaybookFailure(t, "Unable to restart service leasekv", "upgrade.yml", "--extra-vars", "leasekv_finish=true")
 	d.requirePlaybookFailure(t, "--timeout of 1s exceeded", "upgrade.yml", "--limit", "paris-1", "--extra-vars", "leasekv_timeout_seconds=1")
 	requireUnchanged("paris-1", "london-0")

@@ -44,7 +44,7 @@ func TestPackagedRelease(t *testing.T) {
 			mkdir $1/previous && git archive $2 | tar -C $1/previous -x
 			go build -C $1/previous -trimpath -o leasekv ./cmd/leasekv
 			wait $!`, buildDirectory, previousRelease)
-		child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.parallel=8", "-test.timeout=15m", "-test.run=^"+t.Name()+"$")
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.parallel=8", "-test.timeout=30m", "-test.run=^"+t.Name()+"$")
 		child.Env, child.Stdout, child.Stderr = append(os.Environ(), buildDirectoryVariable+"="+buildDirectory), t.Output(), t.Output()
 		child.SysProcAttr = &syscall.SysProcAttr{
 			Cloneflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS | syscall.CLONE_NEWPID | syscall.CLONE_NEWCGROUP, Pdeathsig: syscall.SIGKILL,
@@ -53,6 +53,7 @@ func TestPackagedRelease(t *testing.T) {
 		return
 	}
 	require.Equal(t, 1, os.Getpid(), "%s is set outside the test's namespaces", buildDirectoryVariable)
+	syscall.Umask(0o022) // The hosts' unprivileged users read directories that the test creates.
 	e := environment{
 		repositoryDirectory: runScript(t, "../../..", "pwd"), releaseDirectory: filepath.Join(buildDirectory, "release"),
 		previousDirectory: filepath.Join(buildDirectory, "previous"), hostDirectory: filepath.Join(buildDirectory, "hosts"),
