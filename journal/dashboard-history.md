@@ -13,6 +13,9 @@ and no trace of the fault. The history must therefore be recorded while no page 
 The node already builds a status every second for its log. Recording that takes 4 µs with 40 peers
 (`go test -bench . ./internal/admin/history`, one run on a shared machine). By their sizes, 362 samples are 72 KB, and a node keeps at most 256 faults.
 The node that serves a page caches one merged history for each site, so after the first request it transfers only the last 25 seconds.
+`go test -bench . -benchtime 10x ./internal/admin/dashboard` gave 59 to 66 KB for a site's hour, about 430 bytes for an update, and 60 KB for the page's reply, all without faults.
+With all nodes on two shared CPUs, a first request took 227 ms for 40 sites of one node, and 81 ms for one site of 25. All 1,000 nodes on those two CPUs exceeded the timeout
+of 1.5 s at 15 sites, so that size is measured only by level.
 
 ## Who records a fault
 
@@ -24,7 +27,10 @@ A node that is cut off finds all others unreachable. Discarding the observations
 total outage, and on the minority's side. They are marked instead, and dropped only if a node with a majority found the observer's site unreachable at that time.
 
 A run with 300 ms added at one non-voter listed a healthy voter as unreachable, and another as slow, because that non-voter saw them so.
-Now only voters, and nodes without a majority, record faults of their peers. The same run showed "Cluster down" on the minority's side, with the advice to run `recover`,
+Now only a range's voters, and nodes without a majority, record an unreachable peer, and a slow link is listed at the node that measures it.
+The first attempt took the role from the status, whose cheap form counts no ranges, and so missed the crash of a non-voter. The role now comes from the placement table too.
+
+The same run showed "Cluster down" on the minority's side, with the advice to run `recover`,
 and also when only a regional keyspace was down. The page now names both cases.
 
 The history is not on disk, because a full or stalled disk is one of the faults to show. A restart loses the node's own traffic and problems, but not its outage.

@@ -41,8 +41,6 @@ func recordPartition(cluster *topology.Cluster, self topology.Node) *history.Rec
 			if isCut {
 				node.UnavailableRangeCount = 4
 			}
-		} else {
-			node.VoterRangeCount = 4
 		}
 		recorder.RecordStatus(start.Add(time.Duration(second)*time.Second), cluster, &node)
 	}

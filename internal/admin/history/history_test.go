@@ -18,7 +18,7 @@ func getTime(seconds int) time.Time { return origin.Add(time.Duration(seconds) *
 // newNode returns the status of the only voter.
 func newNode(t testing.TB, peerCount int) (*topology.Cluster, *status.Node) {
 	node := &status.Node{Name: "a-0", Site: "a", ClusterID: "1"}
-	node.HasClockSource, node.VoterRangeCount = true, 4
+	node.HasClockSource = true
 	for index := range peerCount {
 		node.Peers = append(node.Peers, status.Peer{Name: fmt.Sprint("s", index, "-0"), Site: fmt.Sprint("s", index), IsLive: true})
 	}

@@ -26,14 +26,20 @@ type Recorder struct {
 	origin  time.Time
 	totals  Sample // Since the start of the process. The buckets may wrap around.
 	history History
-	// expectedPeers are the nodes that exchange leases with this one in cluster.
-	expectedPeers []*topology.Node
-	cluster       *topology.Cluster
+	cluster *topology.Cluster
+	// expectedPeers is the result of listExpectedPeers for cluster.
+	expectedPeers []expectedPeer
+}
+
+// expectedPeer is a node that exchanges leases with this one.
+type expectedPeer struct {
+	*topology.Node
+	isHolder bool // Of a range in which this node votes.
 }
 
 // listExpectedPeers returns the voters of the node's ranges, and the holders of those in which it votes.
-func listExpectedPeers(cluster *topology.Cluster, nodeName string) (peers []*topology.Node) {
-	self, isPeer := cluster.FindNode(nodeName), map[topology.NodeID]bool{}
+func listExpectedPeers(cluster *topology.Cluster, nodeName string) (peers []expectedPeer) {
+	self, isVoter, isHolder := cluster.FindNode(nodeName), map[topology.NodeID]bool{}, map[topology.NodeID]bool{}
 	if self == nil {
 		return nil
 	}
@@ -43,17 +49,17 @@ func listExpectedPeers(cluster *topology.Cluster, nodeName string) (peers []*top
 		}
 		voters := cluster.GetVoters(rangeID)
 		for _, id := range voters {
-			isPeer[id] = true
+			isVoter[id] = true
 		}
 		for index := 0; index < len(cluster.Sites) && slices.Contains(voters, self.ID); index++ {
 			for _, id := range cluster.GetHolders(cluster.Sites[index].Name, rangeID) {
-				isPeer[id] = true
+				isHolder[id] = true
 			}
 		}
 	}
 	for index, node := range cluster.Nodes {
-		if isPeer[node.ID] && node.ID != self.ID {
-			peers = append(peers, &cluster.Nodes[index])
+		if (isVoter[node.ID] || isHolder[node.ID]) && node.ID != self.ID {
+			peers = append(peers, expectedPeer{&cluster.Nodes[index], isHolder[node.ID]})
 		}
 	}
 	return peers
@@ -111,14 +117,13 @@ func (r *Recorder) takeIncrease(node *status.Node) (increase Sample) {
 func isBrief(fault Fault) bool { return fault.EndMs-fault.StartMs < minFaultDurationMs }
 
 // listFaults includes the node's unreachable peers, because a node that is down records nothing.
-func listFaults(node *status.Node, expectedPeers []*topology.Node, nowMs int64) (faults []Fault) {
-	// A non-voter cannot tell a voter's fault from its own link's, and the other voters record the former.
-	minoritySite, recordsPeers := "", node.VoterRangeCount > 0 || node.UnavailableRangeCount > 0
+func listFaults(node *status.Node, expectedPeers []expectedPeer, nowMs int64) (faults []Fault) {
+	minoritySite := ""
 	for _, problem := range node.Diagnose() {
 		detail := problem.Describe()
 		fault := Fault{Kind: problem.Kind, Site: node.Site, Nodes: []string{node.Name}, Detail: detail[:min(len(detail), maxDetailLength)]}
 		switch {
-		case problem.Kind == status.VoterUnreachable, problem.Kind == status.SlowLink && problem.Peer != "" && !recordsPeers:
+		case problem.Kind == status.VoterUnreachable:
 			continue
 		case problem.Kind == status.MajorityLost:
 			if node.GetGlobalProtocol().UnavailableRangeCount > 0 {
@@ -128,10 +133,6 @@ func listFaults(node *status.Node, expectedPeers []*topology.Node, nowMs int64) 
 			}
 		case slices.Contains(clusterKinds, problem.Kind):
 			fault.Site, fault.Nodes = "", nil
-		case problem.Kind == status.SlowLink:
-			if index := slices.IndexFunc(node.Peers, func(peer status.Peer) bool { return peer.Name == problem.Peer }); index >= 0 {
-				fault.Site, fault.Nodes = node.Peers[index].Site, []string{problem.Peer}
-			}
 		}
 		faults = append(faults, fault)
 	}
@@ -140,7 +141,8 @@ func listFaults(node *status.Node, expectedPeers []*topology.Node, nowMs int64) 
 		isLive[peer.Name] = peer.IsLive
 	}
 	for _, peer := range expectedPeers {
-		if recordsPeers && !isLive[peer.Name] && node.ClusterID != "" && !node.IsRemoved {
+		// A non-voter cannot distinguish a voter's fault from its own link's, and the other voters record the former.
+		if (peer.isHolder || minoritySite != "") && !isLive[peer.Name] && node.ClusterID != "" && !node.IsRemoved {
 			faults = append(faults, Fault{
 				Kind: status.NodeUnreachable, Site: peer.Site, Nodes: []string{peer.Name}, Detail: "first noticed by " + node.Name, MinoritySite: minoritySite,
 			})

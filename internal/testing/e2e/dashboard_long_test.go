@@ -122,6 +122,7 @@ func TestDashboardNamesFaultsOfNodesThatRun(t *testing.T) {
 	page.waitForText(`(?s)b-0: [\d.]+ms ahead.*c-0: a sync of the disk takes.*d-0: the round trip to every voter is \d+ ms longer`)
 	require.NoError(t, errors.Join(cluster.SetDiskFault(ctx, "c-0", diskfault.None), cluster.PauseNode(ctx, "d-0")))
 	page.waitForText(`d-0: unreachable: no answer in time`)
+	page.waitForText(`\nd\s+unreachable\s+[\d:]+\s+(\d\d s|\d+ min \d+ s), ongoing`)
 	require.NoError(t, cluster.ResumeNode(ctx, "d-0"))
 }
 
