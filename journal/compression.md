@@ -75,6 +75,18 @@ and 0.83, 0.76 and 0.77 with it. The non-voter, which only tests one byte of eac
 
 Before the sampler's fix, three alternating runs of 5,000 checks a second gave a non-voter 0.35, 0.33 and 0.29 cores without compression and 0.50, 0.40 and 0.41 with it, or 23 µs more for a check.
 
+**The store misses a third, because only values shrink.** One node was loaded by `leasekv bench --keys 900000 --values VALUES --load-only`, which writes 870,000 keys. Bytes for each key, in one run:
+
+| | Random | Card records | With ciphertext |
+|---|---|---|---|
+| The value | 2,048 | 626 | 1,075 |
+| The key, the record's header, and the dictionaries | 79 | 81 | 81 |
+| The two copies of the index's checkpoint, and its summary | 64 | 64 | 63 |
+| Ratio of the whole store | 1 | 2.84 | 1.80 |
+
+A third of the whole would need a ratio of 3.5 for the values. Only the codec's slowest setting above reaches that, for four times the CPU time, and on this load it would start from 3.26 instead of 3.36.
+The 2.6 of a store with 145,000 keys is lower still, because the values from before the first dictionaries stay plain.
+
 ## Not done
 
 - **Fewer dictionaries at a holder.** A decompression takes 6.6 µs with one dictionary, 7.3 µs with 16 and 14 to 17 µs with 128 (`BenchmarkManyDictionaries`). A leader's ranges share one,

@@ -74,6 +74,8 @@ Alternating runs of 20 s with both changes, in ms:
 With the truncation alone, the median second had 4.9, 2.4 and 1.9 ms, against 5.1 and 3.6 without it (runs of 6 s).
 Of the ten uniform seconds above 10 ms that remain, seven coincided with 22 to 113 MB of other traffic on the disk. The other three, of 10 to 17 ms, are unexplained.
 
+**The worst second's target of 10 ms is missed in all four runs,** and the whole run's of 4 ms in one. The disk alone gives 0.4 to 1.9 ms, so no hardware limit explains that. A disk without other users was not tried.
+
 The CPU time of a write did not change: 6.9 to 11.6 µs with collection, against 7.6 to 9.7.
 
 ## Work that still grows with the store
