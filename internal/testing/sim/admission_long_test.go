@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 // admissionCapacity is about the number of writes of admissionValueSize bytes that runAdmissionScript's voters carry in a second.
@@ -83,6 +84,7 @@ func TestOverloadDelaysNoUrgentWrite(t *testing.T) {
 		flood := startOpenLoad(r.simulation, r.nodes, 3*admissionCapacity, admissionValueSize)
 		flood.priority = command.UnpipelinedPriority
 		r.assertNoFailure(t, 6*time.Second)
+		assert.Less(knownissue.ExpectIntermittentFailure(t, "overload-delays-urgent-writes"), r.urgentWrites.getMedianLatency(), r.usualLatency*11/10)
 		flood.loadCounts = loadCounts{}
 		r.assertUnaffected(t, 8*time.Second)
 		t.Log(flood)

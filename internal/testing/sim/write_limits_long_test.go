@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/admin/status"
 	"github.com/leasekv/leasekv/internal/redis/command"
@@ -93,15 +94,37 @@ func TestWriteOverloadOfSlowUplinksDoesNotCollapse(t *testing.T) {
 	}
 }
 
-func TestWritesBeyondTheDownlinkOfHoldersFailNoRead(t *testing.T) {
+// The clients of an excluded node use another, so it must be excluded before it fails a read, and stay so.
+func TestWritesBeyondTheDownlinkOfHoldersFailNoReadAtAReadyNode(t *testing.T) {
 	t.Parallel()
 	runOnTopology(t, "world8", func(s *simulation) {
-		for _, n := range s.nodes[s.voterSiteCount:] {
+		voters, holders := s.nodes[:s.voterSiteCount], s.nodes[s.voterSiteCount:]
+		for _, n := range holders {
 			n.downlink.bytesPerSecond = 2e6
 		}
-		startOpenLoad(s, s.nodes, 400, 16<<10)
-		reads := startOpenLoad(s, s.nodes, 200, 0)
+		writes, reads, holderReads := startOpenLoad(s, voters, 400, 16<<10), startOpenLoad(s, voters, 125, 0), startOpenLoad(s, holders, 75, 0)
+		s.runFor(3 * time.Second)
+		assert.Zero(t, holderReads.failureCount)
+		for range 70 {
+			for _, n := range holders {
+				require.False(t, n.process.engine.GetStatus().IsReady, "node %d at %v", n.id, s.now)
+			}
+			s.runFor(100 * time.Millisecond)
+		}
+		assert.Zero(t, writes.failureCount+reads.failureCount)
+	})
+}
+
+// TestHotSlotFailsNoUrgentWriteAtALaggingHolder writes to one hash tag at twice the rate that a holder can receive.
+func TestHotSlotFailsNoUrgentWriteAtALaggingHolder(t *testing.T) {
+	t.Parallel()
+	runOnTopology(t, "world8", func(s *simulation) {
+		holders := s.nodes[len(s.nodes)-1:]
+		holders[0].downlink.bytesPerSecond = 2e6
+		flood, freezes := startOpenLoad(s, s.nodes[:1], 250, 16<<10), startOpenLoad(s, holders, 20, 1)
+		flood.keyPrefix, freezes.keyPrefix, freezes.priority, freezes.isUrgent = "{hot}", "{hot}urgent", command.UnpipelinedPriority, true
 		s.runFor(10 * time.Second)
-		assert.Zero(knownissue.ExpectIntermittentFailure(t, "write-overload-of-slow-links"), reads.failureCount)
+		assert.Zero(t, flood.failureCount)
+		assert.Zero(knownissue.ExpectIntermittentFailure(t, "overload-delays-urgent-writes"), freezes.failureCount)
 	})
 }
