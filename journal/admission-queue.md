@@ -45,3 +45,23 @@ Single runs, in the simulator on world8 unless stated. Most steps included other
 
 An open start overshoots. From idle to three times the capacity, no read or urgent write failed, but in the first 6 s the slowest read of a written key took 1.9 s
 (0.9 s at 40 sites), and the urgent p50 was 13 to 21% higher. Afterwards it was 6 to 9% higher. A rise within the capacity makes writes up to 300 ms slower for a second or more.
+
+## The latency of urgent writes
+
+The goal is a p50 within 10% during an overload, and it is missed. An urgent write skips every queue of admission, but becomes visible only after the earlier entries of its range.
+In an overload every range has scheduled entries, so even a cold freeze waits for the lead of the ordinary writes, and that follows the queues of saturated engines.
+
+The scenario `flood` of scripts/overload offered 30,000 writes a second to voters of one CPU each. Each variant has two alternating runs, on CPUs that the generator shared. Times are the p50 of scheduled freezes in ms, which was 520 to 529 before the flood.
+
+| Variant | First 3 s | Afterwards | Excess writes carried each second |
+|---|---|---|---|
+| As built | 894, 896 | 673, 653 | 9,400, 7,500 |
+| No longer flush interval on saturated voters | 867, 898 | 639, 640 | 9,500, 6,700 |
+| The rate resumes at 75% of the capacity, and grows slowly | 877, 834 | 616, 600 | 5,200, 3,900 |
+| No margin in the lead | 631, 633 | 625, 648 | 8,100, 6,900 |
+
+None reaches 575, so none was kept. The second gains about 20 ms, which is the difference between runs. The third gives up nearly half of the capacity for 55 ms. The fourth helps only at first, and the margin is what keeps reads from waiting then.
+With ideal CPUs, the simulator has 8% at 8 sites and 14% at 40. Meeting the goal needs a visibility order for each key instead of each range, or a log for urgent writes; neither is built.
+
+In the second run as built, 3 of about 700 urgent writes failed, with errors that were not recorded. With 20,000 writes a second to one hash tag, a distant node fell behind the log that 1 GiB of memory retains, which is 1.5 s of that load.
+It caught up by a snapshot, and 13 of its urgent writes to that tag failed, in one of three runs.

@@ -50,7 +50,8 @@ compared with their site's other copy, for the half of their keys that the slot 
 
 With 18 parts at once in each site, 25 parts failed: one read got no answer for 60 s. `verify` reads in a closed loop, at ten times the peak's rate and mostly from disk. A node with much steal was then excluded again and again,
 and the retries reached nodes that had to forward them. One slow node failed 7 more parts at the edge site on the second attempt, so those cards were read at voter sites. No write was running.
-Whether a read overload of one node should fail reads for that long, with a second copy in the site, is open.
+The cause of the 60 s was in `verify`, which does not use the Go client: it retried each read at the slot's owner, and reloaded the slot map only every 30 s. Its retries now go to the site's other copies too.
+The Go client failed no read when it sent 31,000 checks a second to a starved node (`read-overload` in scripts/overload).
 
 **Not answered:** whether the check limit holds with this data on dedicated CPUs. The export covered a tenth of the keys, since all of them would have taken over an hour through one machine's tunnel. Its content was counted, not compared.
 Only the Raft log was on the device that drops unsynced writes in a power loss.

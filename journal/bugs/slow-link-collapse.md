@@ -22,8 +22,11 @@ Single runs with values of 16 KiB, before and after. The real runs shared a busy
 **Cost.** A burst at an idle leader starts with 384 KiB in flight. While commits take 400 ms longer than they should, for any reason, large writes are refused sooner. On a busy machine with round trips of 200 ms,
 one pipeline of 40,000 values of 2 KiB took 13 to 20 s instead of 6 to 15 s (six runs each). Wider windows for bulk writes gained little, and got other writes refused. Peak throughput is not measured.
 
-**Not fixed.** A commit needs only a majority, so the windows see neither a feed that fills one voter's uplink nor the downlinks of a minority. Those nodes lag, and their commands can time out
-(`TestWritesBeyondASlowUplinkAreRefused`, `TestWritesBeyondTheDownlinkOfHoldersFailNoRead`). Holders could report their feed lag, for the window to count.
+**Not fixed.** A commit needs only a majority, so the windows see neither a feed that fills one voter's uplink nor the downlinks of a minority. With full uplinks, 47 of 6,000 writes end `UNCERTAIN`
+(`TestWritesBeyondASlowUplinkAreRefused`). Holders could report their feed lag, for the window to count.
+
+A minority with full downlinks is now [excluded](../exclusion.md) on purpose, and its clients leave. The test that expected no failed read there had 448, all by clients that stayed.
+`TestWritesBeyondTheDownlinkOfHoldersFailNoReadAtAReadyNode` replaces it: those nodes must report that they are not ready before a read fails, and no command may fail elsewhere.
 
 A lowest rate of 40 instead of 500 while commits queue cut `UNCERTAIN` only from 290 to 209, and successes by a fifth, so it was removed. It did drain the queues of a bulk load on slow CPUs, but only after 8 s.
 That load now fails 52 small writes in 15 s instead of 1,670 (`TestBulkLoadGetsNoOtherWriteRefused`), because the origins' first windows already fill the leaders' engines.

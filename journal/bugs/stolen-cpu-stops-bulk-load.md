@@ -24,8 +24,8 @@ A longer persistence for all signals was not built. It would delay the reaction 
 
 With 150 µs for each call instead of 40, the last two rows had collapsed to 2,700. The first and the third part of the fix raised them to 22,300 and 24,400.
 
-**Not fixed.** Late timers at most voters still count as general congestion above 25% utilization, and hold bulk writes at 500 units a second for each leader. A node cannot tell them from
-the competition of its neighbors for the same CPUs, which fewer writes do relieve. The machine's steal and idle times could.
+Late timers at most voters still counted as general congestion above 25% utilization. A node now [reads its machine's steal](../stolen-cpu.md), to tell them from
+the competition of its neighbors for the same CPUs, which fewer writes do relieve.
 
 ## Ordinary writes
 
