@@ -90,3 +90,6 @@ The search still loads one bound for each page, and `DBSIZE` repeats it for each
 | The copy from one source, MB/s | 489; 533; 474 | 500: missed twice, by 2 and 5% |
 | Import into three voters, keys a second | 50,700; 52,600; 59,100 | 150,000: missed |
 | Restore | 53,700; 74,500; 75,000 | 150,000: missed |
+
+The copy is at the limit of one source, described [above](#a-nodes-copy). The loads are at no known limit: the machine's CPUs were mostly idle, and the three voters shared one disk, to which each writes every value at least twice.
+That is over 600 MB/s at these rates. A run with `TMPDIR=/dev/shm` would show whether the disk set them, and was not made.
