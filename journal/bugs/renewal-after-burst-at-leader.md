@@ -14,3 +14,7 @@ so it also covers a copy that was omitted, or dropped for lack of memory.
 
 **Tests.** The scenarios `seal-waits-for-renewal-in-own-outbox` and `seal-waits-for-renewal-in-own-window`, each with a mutation. Held and forwarded writes have none: in 84 simulated stalls
 that made the leader hold a renewal or suspect its peers, it never kept the range long enough for this rule to change a reply.
+
+**Limit.** The leader cannot see the window of another node. In 1,000 simulated bursts at the leader's own node, every renewal found its key. With the burst and the renewal at another node,
+5 of 300 did not, although they were up to 1.58 s early and the leader was about 160 ms away. Real processes show it too. With the burst at the leader and only the renewal at another node, all 400 found their key.
+The [guarantees](../../docs/guarantees.md#renewals) name this case. Letting a renewal pass the window was not built.

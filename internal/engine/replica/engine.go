@@ -105,13 +105,14 @@ type Engine struct {
 
 	clock     clockState
 	startedAt clock.Instant
+	// isSingleSiteCluster counts the sites outside the keyspace too.
+	isSingleSiteCluster bool
 
 	// Readers access these fields without the caller's lock.
-	visibility          atomic.Pointer[VisibilityPolicy]
-	repeatedReadCount   atomic.Uint64
-	isKeyspaceServed    atomic.Bool
-	isSingleSiteCluster bool                      // Counts the sites outside the keyspace too.
-	replicas            []atomic.Pointer[replica] // Indexed by range; allocated on first use.
+	visibility        atomic.Pointer[VisibilityPolicy]
+	repeatedReadCount atomic.Uint64
+	isKeyspaceServed  atomic.Bool
+	replicas          []atomic.Pointer[replica] // Indexed by range; allocated on first use.
 
 	replicaList []*replica
 	filters     []duplicateFilter // Indexed by range.
