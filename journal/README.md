@@ -125,7 +125,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [Deterministic simulator](simulator.md)
 - [Fault testing with real processes](fault-testing.md)
 - [Disk faults and membership changes in the fault suite](disk-faults.md)
-- [An independent check of the recovery, membership and clock promises](promise-check.md)
+- [Independent checks of the promises](promise-check.md)
 - [State of the known issues](known-issues.md)
 - [Open leads](open-leads.md)
 - [Source layout](source-layout.md)

@@ -1,6 +1,7 @@
-# An independent check of the recovery, membership and clock promises
+# Independent checks of the promises
 
-The check is model-written, from the documents alone. It shares no code with the fault suite, and is not in the repository.
+Each check is model-written, shares no code with the fault suite, and is not in the repository. [The latest](#the-check-after-the-client-scripts-and-keyspaces) is at the end.
+The first covered recovery, membership and clocks, and was written from the documents alone.
 
 ## Promises
 
@@ -211,3 +212,84 @@ by the measured uncertainty. Their use in 500 seeds, for changes with a known wr
 
 Both exceptions are broader than the rule. The first applies to the whole run of a cluster that ever had one site, and the second takes the interval of any holder instead of the leader's.
 Seeds 2 and 4 still detect the two mutations of the timestamp.
+
+## The check after the client, scripts and keyspaces
+
+This check covers the promises of [guarantees.md](../docs/guarantees.md) and of the pages on the features since `b1d367f`. It found no lost write and no wrong answer.
+
+### Method
+
+Each node is a `leasekv serve` process in its own network namespace. The harness forwards their IP packets with round trips of 68 to 300 ms, scaled by 0.3 or 0.5 in the short scenarios.
+Clients use three paths at once: a node's client port, a proxy, and the Go client. A fifth of the Go client's calls get a random timeout or cancellation. The load is 3,000 to 4,000 commands a second on 16 ranges.
+
+| Scenario | Cluster |
+|---|---|
+| Keyspace | Seven sites, five voters, and a regional keyspace at three sites |
+| Relays | Five sites with two copies each, three voters, regional relays, TLS and an encrypted backup |
+| Standby | Two voter sites are killed, standbys replace them, and a third is killed |
+| Changes | Voter moves, and changes of `copies_per_site`, `lease_period` and `[visibility]` during faults |
+| Residency | Two shards, and a keyspace with `lease_transport = 'tcp'`, because datagrams are encrypted even without TLS |
+| Rolling upgrade | The real `b1d367f` is replaced under load. Its `changes` and `backup create --follow` stop halfway, and the new release resumes both |
+| Full stop | `35cd99b`, `5fa2a26`, `15a9483` and `b1d367f` each write data directories, and are killed or stopped under load |
+
+The 417 faults of the run at `45aaa282` were 105 kills, stops and reboots, 7 restarts with an empty disk, 6 with an earlier copy if there was one, 35 pauses, 79 cuts of links or protocols, 32 periods of loss, jitter or delay,
+18 cuts between a node and its clients, 2 overloads, 100 kills or pauses of a proxy, and 33 kills of `changes` or `backup create`.
+
+### Safety
+
+The counts are those of the same run. A control run falsifies a sample of the recorded replies, and each check rejected it; the two on earlier releases make the same comparisons as two others.
+The linearizability checker also rejects 15 constructed histories, and decided every recorded one.
+
+| Promise | Check | Count |
+|---|---|---|
+| Acknowledged writes survive, and refused ones have no effect | Keys that are written once, and perhaps deleted once, are read at every node at the end | 347,775 reads |
+| Reads, writes, compare-and-set, `INCREX`, `MULTI` and `WATCH` are linearizable | A search for a linearization of each history on two keys. It also enforces pipeline order, the order after `UNCERTAIN`, and the 4 s after a lost connection | 94,947 operations |
+| The Go client and the proxy give no stale read, double write or reordered write | The same search | 79,265 and 83,629 |
+| Scripts are linearizable | The same, with the commands inside `EVAL` and `EVAL_RO` | 65,458 |
+| No key expires early or returns | The same, with TTLs of 20 ms to 3.6 s | 75,529 |
+| A regional keyspace is linearizable | The same | 30,490 |
+| An urgent freeze is seen everywhere | The same, with reads during the write, and one at every node just after its reply. Leaders left 1,499 writes unscheduled | 61,337 |
+| Hot keys | No counter falls below an earlier reply, exceeds the increments sent, or returns one value twice | 577,173 replies |
+| Order per key | Pipelined `SET ... GET` names each write's predecessor. In an overload, `INCR` does, also in bulk mode | 172,776 writes |
+| `ONCE` | Repeats at other nodes, some concurrent, have one reply | 8,521 repeats |
+| `CLIENT DEADLINE` | A delayed write is abandoned at its deadline, and must not overwrite the next one | 2,654 pairs |
+| A purchase exceeds no limit, is debited once, and fails on a frozen card | Twenty concurrent runs of [purchase.lua](../examples/purchase/purchase.lua) for each card. Each amount has its own low bit, so a total names the purchases in it | 10,800 purchases |
+| A renewal over 5 s early finds its key, and an acknowledged one holds | `PERSIST`, and a read after the old deadline | 2,667 renewals |
+| Compression changes no value | Strings and hashes, some hot and changing, are compared byte for byte. The stored ratio was 3.2 | 602,378 values |
+| Regional data reaches no other site | A search for a marker in the TCP packets between nodes, all packets of proxies and clients, and all files and logs. It was found 33,643 times at the keyspace's sites | 1,583,530 packets |
+| `SCAN` lists each lasting key once | Its pages go to different nodes | 116 scans |
+| The change stream is complete, ordered and never early | Each acknowledged insertion, deletion and increment has a line, with a time within its command. Sampled lines are read back. The last lines equal an export | 260,202 lines |
+| An export or a restore is a cut | One instant must explain every present and absent key. For a restore, into a new cluster, it is within 3 ms of `--time` | 91 exports, 30 restores |
+| A backup of `b1d367f` restores exactly | The same | 3 restores |
+| Earlier data directories open whole | Every key is read at every node | 83,648 reads |
+
+Relays, exclusion and standbys have no answers of their own, so these checks cover them. The nodes counted 195,918 relayed entries, 82 suspensions of relays, 22 exclusions, 4 automatic voter moves, 1,656 elections and 621 snapshots.
+
+### Timing
+
+Two clusters at a time shared four CPUs of a machine whose load average was 40 to over 1,000. A *stall* is a sleep of 5 ms in the harness that took over 60 ms.
+
+| Commit | Commands | Faults | Safety violations | Stalls | Missed time bounds |
+|---|---|---|---|---|---|
+| `d01c1748` | 1,884,175 | 228 | 0 | 27 | Write resumption 2, local reads 5. Twice the stream did not print the last write within 20 s |
+| `58227957` | 2,071,446 | 282 | 0 | 489 | Write resumption 9, local reads 11, refusals at healthy nodes 4, exclusion 1, rolling upgrade 1 |
+| `09c7ac5a` | 2,289,933 | 363 | 0 | 124 | Write resumption 2, local reads 7, and two reads through a proxy that took 4.25 s |
+| `45aaa282` | 2,643,975 | 417 | 0 | 28 | Local reads 3, all in the relay scenario |
+| `13fc01ec`, the relay scenario alone | 631,503 | 70 | 0 | 2 | None |
+
+The misses follow the stalls, and the node logs that were read report a lack of CPU time, which the promises exclude. The slowest write resumed 3.0 s after its fault.
+The keyspace scenario at `45aaa282` had no stall: there, writes resumed within 1.21 s of the last fault, and no idle key took over 27 ms to read at an untouched site.
+In the whole run at that commit, isolated nodes refused 325 reads promptly, 428 renewals 1.6 s early found their keys, three slow sites were excluded, and writes continued with two standbys and three dead voters.
+
+The two delays of the stream were simultaneous, in separate clusters, at a load average of 1,000. Their cause was not established. The likely one is the sync of the cursor file on the shared disk, and they did not recur in 29 further clusters.
+Two other reports were errors of the harness: it blamed an episode for writes that the next one had interrupted, and it sent a write on a pooled connection to a process that had exited.
+With that corrected, two rolling upgrades to `baf7d82c` failed none of 3,905 writes at the other nodes.
+
+### Not checked
+
+- Power loss. A reboot here is SIGKILL and an empty runtime directory, on tmpfs, so unsynced writes survive. Nor were disks slow, full or corrupt.
+- Wrong clocks and paused machines, forced recovery, users and certificates, cluster clients and `MOVED`, `DBSIZE`, `import`, `backup prune` and S3.
+- Added and removed nodes, changes of keyspaces, forwarding keyspaces, and backups of a regional keyspace.
+- That `EXEC` returns nil only after a conflict, since the documents allow it in outages; and a renewal just after a burst of writes.
+- The residency of datagrams between nodes, which only the search of files covers.
+- The brief's scale, and its 5 ms. [benchmarks.md](../docs/benchmarks.md) has those.
