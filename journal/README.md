@@ -89,6 +89,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [The store at the peak load](storage-at-peak.md)
 - [The store with 150 million keys](store-at-full-size.md)
 - [Compression with trained dictionaries](compression.md)
+- [An encoder of zstd blocks, and a cache of plain values](block-encoder.md)
 - [Copying all ranges to an empty node](large-copies.md)
 - [The rates of SCAN, copies and loads](bulk-rates.md)
 - [The change stream](change-stream.md)
@@ -110,6 +111,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [CPU cost of the engine](engine-cost.md)
 - [Several engines in a node](shards.md)
 - [Packed log entries, and what a write still costs](packed-log.md)
+- [Where the check and the write stand against their limits](speed-limits.md)
 - [The load generator](load-generator.md)
 - [Emulated packets in flight](emulated-packets-in-flight.md)
 - [The peak](peak.md)

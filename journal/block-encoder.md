@@ -60,3 +60,12 @@ A benchmark of checks without writes overstates it.
 
 ## In a running node
 
+`VALUES=cards scripts/compare-edge.sh` on eight CPUs of a shared machine, with 20,000 cards and 6,000 writes a second. The builds took turns; a third round was disturbed by another benchmark, and is left out.
+
+| | µs per check, without writes | Cores with writes | µs per write at a voter |
+|---|---|---|---|
+| The library | 63, 63 | 1.07, 1.09 | 126, 133 |
+| The encoder | 65, 76 | 0.94, 1.14 | 106, 133 |
+| The encoder and the cache | 53, 56 | 0.94, 1.03 | 122, 134 |
+
+**These runs do not resolve the encoder's gain,** which would be 3 µs for a check and 6 or more for a write. They show the cache's only without writes. [The runs against b1d367f](speed-limits.md) have the final figures.

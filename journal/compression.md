@@ -92,5 +92,5 @@ The 2.6 of a store with 145,000 keys is lower still, because the values from bef
 - **Fewer dictionaries at a holder.** A decompression takes 6.6 µs with one dictionary, 7.3 µs with 16 and 14 to 17 µs with 128 (`BenchmarkManyDictionaries`). A leader's ranges share one,
   and a leader without one takes that of any range that it holds. But leaders that start a bulk load together each train their own. Switching to the lowest ID among equally good ones
   would divide their number by the voter count, for a second dictionary in most ranges.
-- **The encoder's reset.** The library copies a table of 256 KiB for each value. That is a fifth of a compression in the benchmark, and 44% in a running voter, whose caches are cold.
+- **The encoder's reset.** The library copies a table of 256 KiB for each value. That is a fifth of a compression in the benchmark, and 44% in a running voter, whose caches are cold. [A later encoder](block-encoder.md) has no reset.
 - **Values above 64 KiB** stay plain, because an event loop would decompress them.

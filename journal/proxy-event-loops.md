@@ -33,3 +33,16 @@ At 5,000 checks a second with the stopped copy, the client had one CPU of its ow
 | Two of their own | 2.4, 1.5, 1.5 |
 
 So the tail follows the nodes' CPU: a hedge cannot help while both copies wait for the same one.
+
+## The collector did set the tail
+
+A ballast had gained nothing while goroutines hid it. With event loops, on a 32-core machine with four CPUs for the proxy and `scripts/edgeload`, the p99 in ms was:
+
+| | Default | `GOGC=1600` | `--threads 2` |
+|---|---|---|---|
+| 5,000 checks a second with a stopped copy | 2.9, 2.2 | 3.0, 1.6 | 2.0, 2.0 |
+| 25,000 | 11.4, 6.1 | 3.0, 2.6 | Saturated |
+| 25,000 from go-redis | 4.0, 4.1 | **164**, 4.9 | |
+
+A third round had heavy steal, and every variant was saturated at 25,000. `GOGC` would multiply the memory of a proxy that holds many replies, so the proxy has a ballast of 64 MiB instead, which adds at most that much garbage.
+At 12,500 checks a second on a shared machine, it took the p99 from 3.8, 2.4 and 2.4 ms to 2.1, 2.3 and 1.6. With the stopped copy those runs showed no gain: 3.3, 2.3 and 16 against 3.5, 3.4 and 1.6.

@@ -57,7 +57,7 @@ Each shard renews its own leases. An idle world40 on the shared machine, which r
 | 1 | 3.4%; 13,200 | 17%; 131,000 |
 | 2 | 4.8%; 25,400 | 29%; 255,000 |
 
-So a cluster with non-voter sites gets one shard by default. Sending all shards' renewals in one packet was not built, and the
+So a cluster with non-voter sites got one shard by default, until the last section. Sending all shards' renewals in one packet was not built, and the
 write rate and the read tail of 40 sites with several shards were not measured.
 
 ## Several shards by default with non-voter sites
@@ -70,5 +70,19 @@ Three voters and their non-voters with TLS and emulated delay. The clusters of a
 | 2 | 3.4-4.1 | 5.8-6.6 | | |
 | 4 | 5.6-6.2 | 13-14 | 54 | 134-143 |
 
-Four shards double the idle cost and add 40% to a non-voter's writes, so the default stays. Changing it needs the shards to share their wake-ups
+Four shards double the idle cost and add 40% to a non-voter's writes, so the default stayed for the time. Changing it for every cluster needs the shards to share their wake-ups
 and packets: ticks on a common grid, one timer, and a transport that holds its messages until all due shards have run. That is not built.
+
+## Large nodes get up to four
+
+On separate machines, with three voter sites, one non-voter site, 8 CPUs and 16 GiB a node and up to 50% steal, one shard carried 40,000 of 60,000 writes a second. Four carried 55,700, for 20% more CPU time (one run each).
+So the default failed the load that the product is for. `SHARD_COUNT=N scripts/measure-fan-out.sh` on 16 CPUs gave the cost at 7,500 writes a second, in µs per write. The third run had steal:
+
+| Shards | Voter | Non-voter |
+|---|---|---|
+| 1 | 165, 152, 175 | 30, 28, 34 |
+| 4 | 202, 192, 189 | 46, 43, 44 |
+
+That is a tenth of a core at a non-voter, which matters on a small machine and not on one sized for the peak. `memory_limit` is the only statement of size that holds for every node, so `bootstrap` now allows a shard for every 4 GiB,
+up to the four that were measured. The default of 2 GiB keeps one shard. **A large non-voter therefore idles at about 6% of a core, above the goal of 3%.**
+Changing the count with the load was not built: all nodes must agree on it, because lease streams are ordered within a shard.

@@ -1,0 +1,49 @@
+# Where the check and the write stand against their limits
+
+**Problem.** The goals for CPU time came from rooflines of minimal servers and sums of profile entries. This entry compares `7d80e06a` with them, and says which gaps are limits and which are only not closed.
+[benchmarks-components.md](../docs/benchmarks-components.md#one-edge-node) has every run.
+
+**Method.** A fresh virtual machine with 32 cores ran `b1d367f` and the new commit in turn, three times. To save time, two benchmarks ran at once on 16 CPUs each, except for the two of writes.
+The edge had 15 s of warm-up and 10 s of checks; the reads had 20,000 keys and rounds of 2 s; the proxy had rounds of 5 s; the write rate had 7 s and 6 s, and the fan-out 20 s and 8 s.
+`b1d367f` refused some writes in five of its nine runs of the edge and the fan-out, and the new commit none. The profiles are from eight CPUs of a shared machine.
+
+## At or near a limit
+
+| Measure | Evidence |
+|---|---|
+| A check: 36 µs, goal 35 | Level with Valkey. Beside writes, 55% of the loop's time is system calls and 10% is TLS. A minimal server takes 27 µs |
+| The proxy: 71 µs, goal 45 | System calls are 62% of its profile, or 45 µs, and the cipher 4%. So the goal needs fewer than two sends and two receives for a check. [Sharing a send](proxy-event-loops.md) makes reads wait for each other |
+| A `GET` without a pipeline: 0.95 x Valkey, goal 1.3 | Its send, receive and poll are 75% of the profile. With no user code at all, the ratio would be 1.27 |
+| The check p99 with a clock bound of 1 ms, goal 1.5 ms | A read cannot choose between two values until the clock's interval has passed their boundary. [The model](coarse-grid.md) gives 1.66 ms for steps of 48 ms, and longer steps delay every write. The measured p99 is above this limit: see below |
+| Writes with 1,500 in flight: 1.1 to 1.35 x etcd, goal 2 | Latency sets the rate, with 5 of 8 CPUs idle. Twice etcd needs 22 ms for a write, against 36. Without scheduled visibility [the rate doubles](shards.md), but reads then wait for writes |
+
+## Not shown to be at a limit
+
+**The edge's tail in these runs.** A clock bound of 100 µs did not lower the p99 in either version, so something other than the clock set it. It was not traced. Earlier runs with one cluster on the machine had 1.8 to 2.1 ms.
+
+**An applied write: 17 to 20 µs, goal 10.** At 25,000 writes a second, its profile has no large part:
+
+| Part | Share |
+|---|---|
+| Go's scheduler and monitor thread, for 4,500 context switches a second | 27% |
+| The engine, of which decoding and prefetching are a third | 25% |
+| The store, with its summaries and collection | 22% |
+| Receiving, decrypting and assembling packets, with the WAN emulator's copy and timer | 22% |
+
+The goal would need about half of each part. The scheduler's cost is per message, so it falls with the rate, and the emulator adds wake-ups that a real network does not have.
+
+**A write at a voter that feeds seven sites: 163 to 177 µs, goal 50.** With card records at 5,000 writes a second, the engine is 29%, the scheduler and monitor thread 19%, sending 14%, compression 15% before
+[the new encoder](block-encoder.md), receiving with the emulator 10%, and clients 9%. Much of it is per message: with one site and 30,000 writes a second, a write takes 49 to 56 µs.
+
+**Writes have become dearer since `b1d367f`:** by 12% at such a voter, and the rate with 1,500 in flight is 14% lower. The edge's write p50 is 30 ms longer. No change was isolated as the cause.
+
+**A pipelined `GET`: 0.82 x Valkey, goal 1.1.** The kernel is 46%, stalls of prefetch instructions 15%, and the two copies of the value 6%.
+
+## Tried or considered
+
+| Option | Result |
+|---|---|
+| Huge pages for the record cache's buckets, mapped at the start | Two instances of each build ran at once on one core, five times. A pipelined `GET` took 4 to 6% less, and a single one 0 to 7% less. Not kept: 1/64 of the cache becomes resident in an idle node, and the start grows with `memory_limit` |
+| Huge pages for the Go heap | [A tenth of a write](packed-log.md), but a first touch inside a read takes longer than a check may. Not tried again |
+| Profile-guided optimization | [0 to 4% of a read](read-path.md). Not tried on writes |
+| Fewer system calls between nodes | They already use `recvmmsg` and segmentation offload, and are under 6% of an applied write |
