@@ -11,15 +11,16 @@ The edge had 15 s of warm-up and 10 s of checks; the reads had 20,000 keys and r
 
 | Measure | Evidence |
 |---|---|
-| A check: 36 µs, goal 35 | Level with Valkey. Beside writes, 55% of the loop's time is system calls and 10% is TLS. A minimal server takes 27 µs |
+| A check: 36 µs, goal 35 | Level with Valkey. Beside writes, half of the loop's time is system calls and an eighth is TLS. A minimal server takes 27 µs |
 | The proxy: 71 µs, goal 45 | System calls are 62% of its profile, or 45 µs, and the cipher 4%. So the goal needs fewer than two sends and two receives for a check. [Sharing a send](proxy-event-loops.md) makes reads wait for each other |
-| A `GET` without a pipeline: 0.95 x Valkey, goal 1.3 | Its send, receive and poll are 75% of the profile. With no user code at all, the ratio would be 1.27 |
+| A `GET` without a pipeline: 0.95 x Valkey, goal 1.3 | Its send, receive and poll are 75% of the profile. With no user code at all, the ratio would be about 1.25 |
 | The check p99 with a clock bound of 1 ms, goal 1.5 ms | A read cannot choose between two values until the clock's interval has passed their boundary. [The model](coarse-grid.md) gives 1.66 ms for steps of 48 ms, and longer steps delay every write. The measured p99 is above this limit: see below |
 | Writes with 1,500 in flight: 1.1 to 1.35 x etcd, goal 2 | Latency sets the rate, with 5 of 8 CPUs idle. Twice etcd needs 22 ms for a write, against 36. Without scheduled visibility [the rate doubles](shards.md), but reads then wait for writes |
 
 ## Not shown to be at a limit
 
-**The edge's tail in these runs.** A clock bound of 100 µs did not lower the p99 in either version, so something other than the clock set it. It was not traced. Earlier runs with one cluster on the machine had 1.8 to 2.1 ms.
+**The edge's tail in these runs.** A clock bound of 100 µs did not lower the p99 in either version, so something other than the clock set it. I suspected the second cluster, which was wrong.
+Alone on the machine and with 22 s of warm-up, `f8174db8` had 5.5, 5.7 and 4.7 ms, and `b1d367f` 3.0, 2.6 and 2.7. With the bound of 100 µs the new commit had 3.0 ms in both runs that finished. **That is a regression, and it was not traced.**
 
 **An applied write: 17 to 20 µs, goal 10.** At 25,000 writes a second, its profile has no large part:
 
