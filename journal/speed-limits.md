@@ -21,6 +21,7 @@ The edge had 15 s of warm-up and 10 s of checks; the reads had 20,000 keys and r
 
 **The edge's tail in these runs.** A clock bound of 100 µs did not lower the p99 in either version, so something other than the clock set it. I suspected the second cluster, which was wrong.
 Alone on the machine and with 22 s of warm-up, `f8174db8` had 5.5, 5.7 and 4.7 ms, and `b1d367f` 3.0, 2.6 and 2.7. With the bound of 100 µs the new commit had 3.0 ms in both runs that finished. **That is a regression, and it was not traced.**
+A third of this load is freezes under the default `urgent_keys`. Two runs without that setting on a busy machine had 6.4 and 7.4 ms, against 2.5 and 243 with it, which does not support it as the cause.
 
 **An applied write: 17 to 20 µs, goal 10.** At 25,000 writes a second, its profile has no large part:
 
