@@ -65,7 +65,7 @@ type readAttempt struct {
 	// These outlive the Read, because the link must still receive the replies.
 	commandCount, size int
 	isSlow             bool
-	sentAt             instant
+	queuedAt, sentAt   instant
 	// refundUntil is the time up to which a reply refunds the attempt's charge to the hedgeBudget, or zero.
 	refundUntil instant
 }
@@ -96,11 +96,25 @@ func (r *Reader) advanceRead(read *Read, now instant) {
 			read.checkAt, read.triedNodes = read.retryAt, read.triedNodes[:0]
 			break
 		}
+		target = r.avoidExhaustedPool(read, target)
 		r.sendAttempt(read, target, now, 0)
 		read.checkAt = now + r.getHedgeDelay(read, target)
 	}
 	read.checkAt = min(read.checkAt, deadline)
 	heap.Fix(&r.reads, read.heapIndex)
+}
+
+// avoidExhaustedPool replaces a target whose links are all in use by another copy in its site. Such a node still answers
+// other reads, so it never counts as late, and the hedgeBudget does not cover its reads.
+func (r *Reader) avoidExhaustedPool(read *Read, target *Node) *Node {
+	if !r.pools[poolKey{read.Identity, target}].isExhausted() {
+		return target
+	}
+	other := selectResponsiveNode(read.Slot, target.site.getHolders(read.Slot), append(slices.Clip(read.triedNodes), target))
+	if other == nil || r.pools[poolKey{read.Identity, other}].isExhausted() {
+		return target
+	}
+	return other
 }
 
 func (read *Read) postponeRetry(now instant) {

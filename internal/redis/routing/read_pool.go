@@ -40,7 +40,8 @@ type readPool struct {
 	waitingAttempts      []readAttempt
 	dialCount            int
 	redialAt, lastUsedAt instant
-	answeredCount        atomic.Int64 // Of attempts.
+	handshakeDuration    time.Duration // Of the newest link.
+	answeredCount        atomic.Int64  // Of attempts.
 }
 
 func (r *Reader) getPool(key poolKey) *readPool {
@@ -52,8 +53,13 @@ func (r *Reader) getPool(key poolKey) *readPool {
 	return p
 }
 
+// isExhausted accepts nil, for a pool that does not exist yet.
+func (p *readPool) isExhausted() bool {
+	return p != nil && len(p.links) >= maxReadLinkCount && len(p.idleLinks) == 0
+}
+
 func (p *readPool) addAttempt(a readAttempt, now instant) {
-	if p.lastUsedAt = now; !p.assignLink(a, now) {
+	if p.lastUsedAt, a.queuedAt = now, now; !p.assignLink(a, now) {
 		p.waitingAttempts = append(p.waitingAttempts, a)
 	}
 	p.dialIfNeeded(now)
@@ -78,13 +84,19 @@ func (p *readPool) releaseLink(l *readLink, now instant) {
 	p.idleLinks = append(p.idleLinks, l)
 	for isAtLimit := len(p.links) >= maxReadLinkCount || now < p.redialAt; len(p.waitingAttempts) > 0; {
 		if a := p.waitingAttempts[0]; a.isNeeded() && !p.assignLink(a, now) {
-			if !isAtLimit || len(l.attempts) >= maxLinkDepth {
+			if !isAtLimit && !p.isOverdue(a, now) || len(l.attempts) >= maxLinkDepth {
 				return
 			}
 			l.sendAttempt(a, now)
 		}
 		p.waitingAttempts[0], p.waitingAttempts = readAttempt{}, p.waitingAttempts[1:]
 	}
+}
+
+// isOverdue reports whether a should share a link rather than keep waiting for its own. A pool with slow handshakes grows
+// too slowly for a sudden load: a fallback to a distant site needs a link for each read of a round trip.
+func (p *readPool) isOverdue(a readAttempt, now instant) bool {
+	return min(p.handshakeDuration, now-a.queuedAt) >= p.reader.router.options.FallbackDelay
 }
 
 func (p *readPool) unlistLink(l *readLink) {
@@ -125,6 +137,7 @@ func (p *readPool) delayDial() {
 func (p *readPool) runLink() {
 	r := p.reader
 	p.delayDial()
+	dialedAt := readClock()
 	c, err := r.router.dialForRequests(r.ctx, p.poolKey, r.poller)
 	l := &readLink{pool: p, connection: c, progressAt: readClock(), leaveLoop: func() {}}
 	r.mutex.Lock()
@@ -133,7 +146,7 @@ func (p *readPool) runLink() {
 		p.handleDialFailure(err, readClock())
 		return
 	}
-	p.links[l] = struct{}{}
+	p.links[l], p.handshakeDuration = struct{}{}, l.progressAt-dialedAt
 	p.releaseLink(l, readClock())
 	p.dialIfNeeded(readClock())
 	r.releaseMutex()

@@ -30,6 +30,7 @@ const (
 // Request is a data command, with the state of its connection.
 type Request struct {
 	Node          *Node
+	ClientAddress string
 	Arguments     []string
 	UserName      string
 	IsLowPriority bool
@@ -51,6 +52,8 @@ type Node struct {
 	// ClockLag is the time.Duration for which the node's clock has stood still.
 	ClockLag        atomic.Int64
 	ConnectionCount atomic.Int64
+	// RoundTrip is the time.Duration by which each reply is delayed. A new connection takes two more, as TCP and TLS do.
+	RoundTrip atomic.Int64
 }
 
 // GetAddress returns the node's client address.
@@ -99,7 +102,18 @@ func StartCluster(t testing.TB, handler Handler, nodeNames ...string) *Cluster {
 
 func (c *Cluster) serveConnection(n *Node, connection net.Conn) {
 	defer connection.Close()
-	reader, request, isSilent := protocol.Reader{Source: connection}, Request{Node: n}, false
+	time.Sleep(2 * time.Duration(n.RoundTrip.Load()))
+	replies := make(chan delayedReply, 1024)
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		for reply := range replies {
+			time.Sleep(time.Until(reply.dueAt))
+			_, _ = connection.Write([]byte(reply.text)) // If it fails, so does the next read.
+		}
+	})
+	defer sender.Wait()
+	defer close(replies)
+	reader, request, isSilent := protocol.Reader{Source: connection}, Request{Node: n, ClientAddress: connection.RemoteAddr().String()}, false
 	for command := new(protocol.Reply); reader.ReadReply(command) == nil; {
 		n.Pause.RLock()
 		request.Arguments = nil
@@ -112,9 +126,14 @@ func (c *Cluster) serveConnection(n *Node, connection net.Conn) {
 			return
 		}
 		if isSilent = isSilent || reply == OmitReply; !isSilent {
-			_, _ = connection.Write([]byte(reply)) // If it fails, so does the next read.
+			replies <- delayedReply{reply, time.Now().Add(time.Duration(n.RoundTrip.Load()))}
 		}
 	}
+}
+
+type delayedReply struct {
+	text  string
+	dueAt time.Time
 }
 
 func (c *Cluster) runCommand(request *Request) string {

@@ -1,0 +1,144 @@
+package routing
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/redis/routing/routingtest"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
+)
+
+func TestOverdueReadsShareLinkAfterSlowHandshake(t *testing.T) {
+	cluster := routingtest.StartCluster(t, func(request routingtest.Request) string { return "+" + request.ClientAddress + "\r\n" }, "a-0")
+	reader := startReader(t, cluster)
+	cluster.Nodes["a-0"].RoundTrip.Store(int64(defaultFallbackDelay))
+	var reads []*Read
+	var results []<-chan readResult
+	for index := range maxLinkDepth {
+		read, result := newRead(fmt.Sprint("GET ", index))
+		reads, results = append(reads, read), append(results, result)
+	}
+	reader.StartReads(reads)
+	isLinkUsed := make(map[readResult]bool)
+	for _, result := range results {
+		reply := <-result
+		require.NoError(t, reply.err)
+		isLinkUsed[reply] = true
+	}
+	require.Len(t, isLinkUsed, 1)
+}
+
+func TestReadAvoidsCopyWithExhaustedPool(t *testing.T) {
+	router, recordRoundTrip := newUnconnectedRouter(routingtest.StartCluster(t, nil, "a-0", "a-1", "b-0"))
+	recordRoundTrip("a", 1)
+	recordRoundTrip("b", 20)
+	reader, copies := &Reader{router: router, pools: make(map[poolKey]*readPool)}, router.getSites()[0].getHolders(0)
+	exhaustPool := func(n *Node) *readPool {
+		pool := reader.getPool(poolKey{node: n})
+		for len(pool.links) < maxReadLinkCount {
+			pool.links[new(readLink)] = struct{}{}
+		}
+		return pool
+	}
+	requireTarget := func(expected *Node, reason string) {
+		require.Same(t, expected, reader.avoidExhaustedPool(new(Read), copies[0]), reason)
+	}
+	requireTarget(copies[0], "no pool is exhausted")
+	pool := exhaustPool(copies[0])
+	requireTarget(copies[1], "the first pool is exhausted")
+	pool.idleLinks = []*readLink{{}}
+	requireTarget(copies[0], "the first pool has an idle link")
+	pool.idleLinks = nil
+	copies[1].SetFailure(errNodeDown)
+	requireTarget(copies[0], "the other copy is down")
+	copies[1].SetFailure(nil)
+	exhaustPool(copies[1])
+	requireTarget(copies[0], "both pools are exhausted")
+}
+
+// TestWaitingReadsDelayNoOtherReadAtLinkLimit leaves one link free, and then queues a read of an idle key behind a waiting one.
+func TestWaitingReadsDelayNoOtherReadAtLinkLimit(t *testing.T) {
+	reader := &Reader{router: &Router{options: Options{FallbackDelay: time.Hour}}, pools: make(map[poolKey]*readPool)}
+	pool := reader.getPool(poolKey{node: new(Node)})
+	free := &readLink{pool: pool, connection: new(connection)}
+	for pool.links[free] = struct{}{}; len(pool.links) < maxReadLinkCount; {
+		pool.links[new(readLink)] = struct{}{}
+	}
+	for hash := range uint64(2) {
+		pool.waitingAttempts = append(pool.waitingAttempts, readAttempt{read: &Read{readState: readState{isActive: true, hash: hash}}})
+	}
+	pool.releaseLink(free, readClock())
+	require.NotEmpty(t, free.attempts)
+	assert.Equal(knownissue.ExpectFailure(t, "waiting-reads-exhaust-connections"), 1, len(free.attempts), "different reads on one link")
+}
+
+// BenchmarkFallbackToDistantSites sends 4,600 reads a second for 12 s. The home site refuses them all, and the round trip to the
+// others has risen from 26 to 426 ms.
+func BenchmarkFallbackToDistantSites(b *testing.B) {
+	for b.Loop() {
+		cluster := routingtest.StartCluster(b, func(request routingtest.Request) string {
+			if request.Node.Site == "a" {
+				return "-TRYAGAIN x\r\n"
+			}
+			return "+OK\r\n"
+		}, "a-0", "b-0", "b-1", "c-0", "c-1")
+		setRoundTrip := func(roundTrip time.Duration) {
+			for _, name := range []string{"b-0", "b-1", "c-0", "c-1"} {
+				cluster.Nodes[name].RoundTrip.Store(int64(roundTrip))
+			}
+		}
+		setRoundTrip(26 * time.Millisecond)
+		reader := startReader(b, cluster)
+		setRoundTrip(426 * time.Millisecond)
+		measureReads(b, reader, 4600, 4)
+	}
+}
+
+// BenchmarkCopyWithWaitingReads sends 8,000 reads a second for 12 s to a copy at which 23% of them wait 700 ms, as reads of
+// keys that are being written do at a node without a clock bound. No read waits at the other copy.
+func BenchmarkCopyWithWaitingReads(b *testing.B) {
+	for b.Loop() {
+		cluster := routingtest.StartCluster(b, func(request routingtest.Request) string {
+			if index, _ := strconv.Atoi(request.Arguments[1]); request.Node.Name == "a-0" && index%100*23%100 < 23 {
+				time.Sleep(700 * time.Millisecond)
+			}
+			return "+OK\r\n"
+		}, "a-0", "a-1")
+		measureReads(b, startReader(b, cluster), 8000, 1)
+	}
+}
+
+// measureReads spreads readRate reads a second over rangeCount ranges, and reports those from 3 s on.
+func measureReads(b *testing.B, reader *Reader, readRate, rangeCount int) {
+	const settlingSeconds, loadSeconds = 3, 12
+	var unfinished sync.WaitGroup
+	var failureCount atomic.Int64
+	latencies, startedAt := make([]time.Duration, readRate*loadSeconds), time.Now()
+	for index := range latencies {
+		dueAt := startedAt.Add(time.Duration(index) * time.Second / time.Duration(readRate))
+		time.Sleep(time.Until(dueAt))
+		read, _ := newRead(fmt.Sprint("GET ", index))
+		read.Slot, read.Deadline = Slot(index%rangeCount*4096), dueAt.Add(5*time.Second)
+		read.HandleResult = func(_ []byte, err error) {
+			if latencies[index] = time.Since(dueAt); err != nil && index >= readRate*settlingSeconds {
+				failureCount.Add(1)
+			}
+			unfinished.Done()
+		}
+		unfinished.Add(1)
+		reader.StartRead(read)
+	}
+	unfinished.Wait()
+	latencies = slices.Sorted(slices.Values(latencies[readRate*settlingSeconds:]))
+	b.ReportMetric(100*float64(failureCount.Load())/float64(len(latencies)), "failed-%")
+	b.ReportMetric(float64(latencies[len(latencies)/2].Milliseconds()), "p50-ms")
+	b.ReportMetric(float64(latencies[len(latencies)*99/100].Milliseconds()), "p99-ms")
+}
