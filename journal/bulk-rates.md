@@ -93,3 +93,31 @@ The search still loads one bound for each page, and `DBSIZE` repeats it for each
 
 The copy is at the limit of one source, described [above](#a-nodes-copy). The loads are at no known limit: the machine's CPUs were mostly idle, and the three voters shared one disk, to which each writes every value at least twice.
 That is over 600 MB/s at these rates. A run with `TMPDIR=/dev/shm` would show whether the disk set them, and was not made.
+
+### The roofline of a load
+
+The same three voters loaded 200,000 or 300,000 keys four times on eight CPUs, at a load average of 70 to 240. The rates of those runs mean nothing, so only CPU time was used:
+each process's from `/proc`, divided among its goroutines by `perf record -g` (three of the runs for a voter's). A busy machine inflates it, so the bounds may be too low.
+
+| Resource | Import: µs per key | Its bound in keys a second | Restore: µs per key | Its bound |
+|---|---|---|---|---|
+| The command | 15 to 19, and 5 to 6 in Valkey | | 21 to 26 | |
+| Each of three voters | 46 to 70 | | 42 to 61 | |
+| All processes, on 32 cores | 181 to 217 | 147,000 to 177,000 | 152 to 202 | 158,000 to 210,000 |
+| A voter's engines. The 1 GiB of `leasekv dev` gives it two | 16 to 19 | **108,000 to 122,000** | 7 to 8 | 240,000 to 270,000 |
+| The one goroutine that reads a Redis source and submits its keys | 8 to 11 | **92,000 to 123,000** | | |
+| Measured on the idle machine | | 51,000 to 59,000 | | 54,000 to 75,000 |
+
+Three guesses at the cause of the measured rates were wrong:
+
+- **The import's reader,** which alternates with Valkey through `SCAN`, `STRLEN` and `GET`. With its batches discarded it read 300,000 keys in 1.8, 1.9 and 2.5 s, and submitting adds 2 to 3 µs a key.
+  That is about twice the measured rate, and a restore, which has no such stage, is little faster. So its stages were not overlapped.
+- **The ramp of the bulk rate.** A throwaway test ran `bulkLimiter` with the engines' costs above and no congestion. It passed 50,000 keys a second after 0.6 s,
+  and loaded a million keys at 99,500 a second for an import, and 185,000 for a restore.
+- **The commands' window** of 128 MiB. It holds 53,000 of these keys, which carries 150,000 a second up to a latency of 350 ms.
+
+**The loads are not at a limit:** an import reaches about a third of what the machine's CPUs allow, and a restore at most half. The cause of that gap is not measured. Two candidates remain, the shared disk and decreases of the bulk rate.
+A queue at any voter lowers that rate, which then grows by only 4% in each round of 150 ms for 5 s. Also, a restore checks the whole backup before its first write, in a quarter of its CPU time.
+
+The next step is a run on an idle machine with `TMPDIR=/dev/shm`, beside the nodes' log lines `work is queueing`. An import at 150,000 keys a second then also needs three or more shards, and a reader whose stages overlap.
+With the three voters on one machine of 32 cores, that rate would take nearly all of its CPU time.

@@ -38,6 +38,7 @@ A sole voter with 150 million small keys, about 30 million of them after the che
 `scripts/measure-start.sh` loaded the same keys within 12 GiB, with a peak of 9.7 GiB. At a load average of about 80, its starts took 10.6, 9.4 and 9.4 s, against 32.0 before.
 
 The start reads 5.9 GB, which takes 4.4 s at the 1.36 GB/s of `fio` with direct reads. Buffered, `fio` reached 0.49 GB/s with a whole CPU, so the checkpoint bypasses the page cache.
+The start's 29 to 31 CPU seconds take about 6 s on five CPUs, so that is the nearer limit, and the start is at about 1.35 times it. Two of the three runs miss the target of 8 s, by 0.1 and 0.4 s. More CPUs were not tried.
 The first touch of memory cost 0.7 to 1.7 s per GiB, and a fifth of the start's CPU time. Huge pages cost 0.2 or 3.0 s per GiB in two runs, and were not tried for the index.
 
 The log's tail was bounded in bytes, so a load of small keys could double the index between two checkpoints. It is now also bounded by a quarter of the entries.
@@ -77,6 +78,35 @@ Of the ten uniform seconds above 10 ms that remain, seven coincided with 22 to 1
 **The worst second's target of 10 ms is missed in all four runs,** and the whole run's of 4 ms in one. The disk alone gives 0.4 to 1.9 ms, so no hardware limit explains that. A disk without other users was not tried.
 
 The CPU time of a write did not change: 6.9 to 11.6 µs with collection, against 7.6 to 9.7.
+
+### The disk's share of the tail
+
+A check waits for the slowest of three concurrent reads. The p99 of that is at most the p99.67 of one read. `fio` measured it at 37,500 reads a second, beside 140 MiB/s of writes and syncs.
+Half of its reads have 8 KiB, because half of the records cross a page boundary:
+
+```sh
+fio --direct=1 --size=250m --runtime=10 --time_based --thread --group_reporting --percentile_list=50:99:99.67 \
+  --name=read --rw=randread --bssplit=4k/50:8k/50 --numjobs=125 --rate_iops=300 --rate_process=poisson \
+  --name=write --new_group --rw=write --bs=1m --rate=140m --fdatasync=16
+```
+
+It alternated with `storebench`, with and without `-evict`. The run without it is a control: it has the same writes, collection and checkpoints, but its checks read the page cache.
+The store had 700,000 uniform keys, and each run took 10 s on eight CPUs, at a load average of 60 to 140 and a low priority. Three rounds, in ms:
+
+| | p50 | p99 | The p99 of the worst second |
+|---|---|---|---|
+| `fio`: one read, and its p99.67 in place of the p99 | 1.07; 0.17; 0.17 | 16.6; 1.6; 1.5 | |
+| A check from the page cache | 0.17; 0.15; 0.16 | 5.6; 4.0; 4.9 | 6.7; 4.8; 6.1 |
+| A check from the disk | 0.56; 0.61; 0.53 | 7.4; 8.5; 8.2 | 15; 16; 33 |
+
+**The check is not at the disk's limit,** which is about 1.6 ms. The control alone used up the target of 4 ms, so these runs cannot show whether a quiet machine meets it.
+But the reads added 1.8, 4.5 and 3.4 ms to the p99, and 8 to 27 ms to the worst second. `fio`'s first round shows that this machine can add as much by itself.
+
+The reads also raised the CPU use from 0.9 to 1.7 cores, or by 20 µs for each key. A thread that has waited for the disk must wait for a CPU again, up to three times in a check, which may be the rest. That was not traced.
+`fio` deletes nothing, and truncations had raised its p99 by about 1 ms above.
+
+Closing the gap starts with these three runs on dedicated CPUs and an otherwise idle disk. If the reads still add more than `fio` takes, the candidate is the one `io_submit` above, which wakes a thread once.
+All of these figures are the store's alone. A whole node, with its network and leases, has not been measured from disk on a quiet machine since these changes.
 
 ## Work that still grows with the store
 
