@@ -25,7 +25,7 @@ Single runs on fresh virtual machines with TLS and world40's delays; most includ
 | 6 | 40; 10,000, 512 ranges | | 7% refused in the first minute. An engine was 55% busy, but 90% whenever its heap grew: these hosts provide memory on first touch |
 | 7 | The same | The heap is populated outside the engine; faster growth from idle | 1.5% refused; an engine was 60 to 70% busy in most growth. In the overload the cluster collapsed for seconds: a rule against a permanent floor raised the floor by 8% a second through real congestion. One holder then stayed 8 s behind on a path whose bandwidth estimate had collapsed |
 | 8 | The same, two shards | That floor rises by 10% in 30 rounds; a holder leaves a path that is too slow | None refused in the first minute. With twice the writes, p99 over all sites was 4.6 ms |
-| 9 | 110; 60,000 | 4b2b07f | [The published run](../docs/benchmarks.md#the-peak) |
+| 9 | 110; 60,000 | 4b2b07f | [The published run](superseded-figures.md#the-peak) |
 
 In the simulator, a start of the longer lead after a quarter of a round instead of two rounds, with a floor of 1.1 instead of 1.15, cut the slowest read behind a full link from 104 to 9 ms.
 Ignoring arrivals before an entry's deadline, a wrong guess at run 4, raised it to 859 ms.

@@ -51,7 +51,7 @@ One starved voter beside the partition is harmless. Steal at most voters breaks 
 This was the unexpected cause. Without a bound, a read of a key that is being written waits for much of the write's duration. A node lost its bound in two ways:
 
 - "The last update of chronyd is 2m0s old", at 30 nodes. At second 140, 18 nodes had no bound. The likely reason is `maxdelayratio 2` in `scripts/cluster/start-chrony.sh`, with which chronyd drops
-  every sample while the network is busy. That was not tested. The configuration in [clocks.md](../docs/clocks.md) has no such filter.
+  every sample while the network is busy. That was not tested. The configuration in [clocks.md](../docs/clocks.md) has no such filter, and the script no longer has.
 - A step just beyond the bound: 615 against 612 µs at `sydney-1`, which then had no bound for 75 s.
 
 Each waiting read occupies one of the client's 512 connections to the node. Beyond that, reads of idle keys queue, and then share a connection with reads that wait.

@@ -6,8 +6,8 @@ source "$(dirname "$0")/common.sh"
 require_arguments 3 "$@"
 state=$1 host=$2 reference=$3
 
-# The filter drops the samples that a busy host has delayed, which would widen the bound.
-source_lines="server $reference iburst minpoll 0 maxpoll 1 maxdelayratio 2
+# No filter on delay: on a busy network it would drop every sample, and the node would lose its bound.
+source_lines="server $reference iburst minpoll 0 maxpoll 1
 makestep 0.002 3"
 if [[ $host == "$reference" ]]; then
   source_lines="local stratum 1

@@ -1,0 +1,158 @@
+# Figures of earlier versions
+
+These tables were in docs/benchmarks.md until later runs replaced them, or until the code had changed too much for them to describe it. Most are of `b1d367f` or an earlier release.
+The workload is the same. Times are in ms.
+
+## The peak
+
+3 million reads and 60,000 writes a second on 110 virtual machines of 8 cores: eight at each voter site and two at each other
+site of world40, each with its own load generator. TLS, chrony, a million keys, default settings with `memory_limit = "8GiB"`,
+and `net.core.rmem_max` and `wmem_max` of 16 MiB. [bench.md](../docs/bench.md) has the scripts; use `HOSTS_PER_VOTER_SITE=8`.
+
+One run at commit 4b2b07f, with `--keys 1000002 --reads 3000000 --writes 60000 --duration 178s`. After two minutes, three
+non-voters paused for 2 s each, and then `--overload 2` doubled the writes for 20 s. The journal has [earlier runs](peak.md),
+one of them without a failed request, and [the causes of the misses](admission.md).
+
+| | Measured | Goal |
+|---|---|---|
+| Failed checks; refused writes, in the first two minutes | 0; **1,610** of 7.2 million, all in seconds 4 to 12 | 0; 0 |
+| Check p99 then, at the median site | 4.1 | 5 |
+| At the three worst sites. The first two had a machine with 16% steal | **27, 25, 10.2** | 10 |
+| Check p50; write p50, over the whole run | 0.31; **557** | Write 550 |
+| Seconds after a pause until its site is normal | 1 to 3 | 5 |
+| Failed checks at the three paused sites; elsewhere | 19,200, 10,386 and 4,744; 0 | |
+| With twice the writes: failed checks; refused writes | 0; 19% | 0 checks |
+| Check p99 then, at the median site; at the three worst | **5.6; 1,966, 328, 31** | 5; 10 |
+| Seconds after the overload until writes are normal | 3 | |
+| Cores, median and busiest: voter; non-voter | 1.8, 2.1; 2.1, 2.7 | |
+| MB/s, median and busiest: out of a voter; into a non-voter | 138, 170; 71, 73 | |
+| Resident GB, highest: voter; non-voter | 4.2; 5.1 | |
+
+Each site had one copy, so a slow machine set its site's tail. Percentiles of intervals are up to 12.5% too high.
+
+## Forty sites on one machine
+
+All nodes and the generator share a 32-core AMD EPYC virtual machine, at 30,000 reads and 600 writes a second. Three runs;
+[the journal](cost-of-fixes.md) compares them with the previous release.
+
+```sh
+scripts/measure.sh '--topology world40' '--direct --control 0 --size stripe --keys 15000 --warm-up 7s --duration 30s' '--scale 0.25'
+```
+
+| | Measured | Goal |
+|---|---|---|
+| Check p99, worst site | 1.92, 1.94, 1.98 | 2 |
+| Check p99.9, worst site | 3.3-3.6 | 5 |
+| Hot card p99 | 2.9-3.4 | 5 |
+| Write p50; p99 | 524; 614 | 525; 650 |
+| WAN bytes of a write, in copies of 2 KB for each of 40 sites | 1.18 | 1.2 |
+| Idle non-voter, in percent of a core | 2.0-2.1 | 3 |
+
+About 1% of checks wait for the clock bound. The floor for a write is 300 ms, and waiting for a majority's release (rule R9) adds 50 ms.
+
+## Through the proxy
+
+`scripts/compare-proxies.sh`: one site with two copies on a machine with 32 cores, of which the proxy has 8. Default flags; each cell covers three runs of 5 s.
+
+| Checks a second | Check p99 | Goal | The proxy's CPU time for a check, in µs | Goal |
+|---|---|---|---|---|
+| 5,000, with one copy stopped 16% of the time | 1.5-1.7 | 2 | 145-152 | |
+| 12,500 | 2.1-3.2 | | 118-122 | |
+| 25,000 | **3.1-3.4** | 2 | **94-99** | 45 |
+
+## Faults
+
+Faults of 4 s and the return from them, on one machine as above, and in three runs on 45 machines at 300,000 reads and 6,000 writes a second. Those were two of
+8 cores at each voter site and one of 4 at the others. The figures are those of the untouched sites, where no request failed.
+The [fault suite](../docs/guarantees.md#the-fault-suite) measures other faults.
+
+| | Slowest check: one machine | 45 machines | Goal | Slowest write: one machine | 45 machines | Goal |
+|---|---|---|---|---|---|---|
+| Non-voter crash | 16, 5, 23 | **144**, 24, 26 | 60 | Up to 1,086 | 794-830 | 1,200 |
+| Non-voter pause | 23, 10, 6 | 45, 50, **73** | 60 | Up to 1,086 | 928-953 | 1,200 |
+| Non-voter partition | | **77**, **733** | 60 | | 873, **1,483** | 1,200 |
+| Voter crash | 61, 111, **195** | 40, 71, 40 | 150 | Up to 1,292 | 1,099-1,294 | 1,500 |
+| Voter pause | 77, 79, 20 | 63, 67, 58 | 150 | Up to 1,292 | 1,177-1,223 | 1,500 |
+| Partition of a voter site | 65, 97, 26 | 94, **676**, 81 | 150 | 1,155, 1,222 | 1,149-1,493 | 1,500 |
+
+Each check that missed on 45 machines was at a machine with 17 to 66% steal at that time. The two longest were stalls of one such voter, which delayed other sites by up to 219 ms.
+
+## Write throughput
+
+`scripts/compare-writes.sh`: three voters with 8 CPUs each, no WAN delay, 2 KB values and data on tmpfs. Thousands of writes a second in three runs.
+leasekv's slowest runs with 12,000 in flight had a contended host:
+
+| | 1,500 in flight | 12,000 in flight | µs of CPU a write at a voter |
+|---|---|---|---|
+| leasekv | 48, 50, 51 | 69, 129, 152 | 42-67 |
+| With 4,096 ranges | | 19, 90, 102 | 59-154 |
+| With 2 CPUs each | | 21, 55, 59 | 25-60 |
+| etcd 3.7.4 | 24, 38, 40 | 26, 34, 40 | 139-204 |
+
+The goal of twice etcd's rate is missed at 1,500 in flight, where the lead limits it. At 10,000 writes a second, a write costs about 90 µs at a voter and 33 at a non-voter.
+
+With one machine at each site of world40 (voters of 8 cores) and 500,000 reads a second, `shard_count = 2` carried 10,000 writes a second for a minute
+and refused none. With one shard, the default there, two runs refused 1.5% and 7% in their first minute.
+
+## Real networks and copies
+
+One run each, on separate machines with TLS.
+
+| | Measured | Goal |
+|---|---|---|
+| world40 on 40 machines, 1% real packet loss, MTU 1,500, 30,000 reads/s: check p99 at the median site; at the worst with under 14% steal; at the worst | 1.9; 4.7; **8.5** | 5 |
+| Write p99 then; failed requests | 631; 0 | 1,000 |
+| world8 on 8 machines, 30,000 reads/s: check p99 of the worst site alone; beside two imports; beside three backups | 3.8; **5.6**, 3.8; 3.1, 3.1, **5.1** | 5 |
+| An empty node copies 5 GB, 128 ms from its nearest voter, under 20 MB/s of writes, to a disk of 180 MB/s | 157 MB/s | 150 |
+| A crashed node with 20 million keys of 200 bytes and an empty page cache serves after, in three starts | 4.6-5.1 s | 10 s |
+
+## Measured at 5fa2a26 or earlier
+
+These have not been repeated. Unless a section says otherwise, they ran on one machine as above, with 4,096 ranges, and a range of figures covers three runs.
+[The journal](earlier-runs.md) has more, among them 1,000 machines and data larger than memory.
+
+### Against Valkey and etcd
+
+`KEY_COUNT=50000 scripts/compare-reads.sh one-core low-rate`: one node, 2 KB values, the same client and CPUs, five
+alternating rounds. Valkey 9.1.0 and etcd 3.4.16, which is from a separate run of three rounds. CPU in µs per command:
+
+| | leasekv | Valkey | etcd |
+|---|---|---|---|
+| `GET`, one core | 15.0-16.7 | 13.8-15.9 | 153-193 |
+| The same in pipelines of 16 | 2.3-3.0 | 1.9-2.9 | 164-194 |
+| `GET` over TLS | 18.0-21.7 | 21.2-23.2 | |
+| The same in pipelines of 16 | 3.9-4.2 | 5.1-5.3 | |
+| `MGET` of three keys at 1,000/s, idle work included | 155-170 | 130-137 | |
+
+`FIRST_CPU=16 CPU_COUNT=16 KEY_COUNT=50000 scripts/compare-reads.sh eight-cores`, on a second machine of the same kind,
+in thousands of `GET`s a second:
+
+| Eight cores | leasekv | Valkey, 8 I/O threads |
+|---|---|---|
+| No pipeline | 195, 269, 400 | 187, 318, 352 |
+| Pipelines of 16 | 2,337, 2,319, 2,325 | 945, 822, 873 |
+| TLS, no pipeline | 270, 295, 310 | 227, 291, 250 |
+| TLS, pipelines of 16 | 1,845, 1,601, 1,404 | 876, 759, 650 |
+
+Since then, on a busy machine, one core served 0.82 to 0.91 times Valkey's `GET`s per CPU-second, and 0.96 times in pipelines.
+Without a pipeline three quarters of a `GET` is spent in the kernel, which limits eight cores to about 500,000 a second.
+
+### Other operations
+
+`go run ./scripts/breadth BINARY` times every command on four nodes at two sites 20 ms apart, which share four CPUs with
+the client. One run; cells are the median latency and the CPU of all nodes, idle work included.
+
+| | Usual size | Ten times that |
+|---|---|---|
+| `GET` of 2 KB; of an absent key | 0.18 ms, 24 µs; 0.15 ms, 21 µs | 0.28 ms, 36 µs |
+| `MGET` of 3 keys | 0.19 ms, 27 µs | 0.70 ms, 83 µs |
+| `GET` forwarded inside a site | 0.83 ms, 170 µs | 0.98 ms, 211 µs |
+| `GET` of 100 KiB | 0.52 ms, 66 µs | 6.9 ms, 1,209 µs |
+| `SET` of 2 KB; other writes are alike | 96 ms, 1.4 ms | 81 ms, 1.8 ms |
+| `SET` of 100 KiB | 80 ms, 2.8 ms | 134 ms, 19 ms |
+| `EXPIRE` of 100 KiB, which sends the value again | 96 ms, 2.8 ms | 128 ms, 11 ms |
+| Bulk load of 10,000 keys, pipelines of 100 | 6,731 keys/s | 10,933 keys/s |
+| Restart of a killed voter with 10,000 keys | 0.58 s | 0.91 s |
+| Catch-up of an empty non-voter | 0.36 s | 1.01 s |
+
+TLS between nodes raises a non-voter from 0.15-0.18 to 0.18-0.19 core at 1,200 writes/s, and a voter from 0.29-0.35 to 0.33-0.37.
