@@ -15,6 +15,27 @@ so it also covers a copy that was omitted, or dropped for lack of memory.
 **Tests.** The scenarios `seal-waits-for-renewal-in-own-outbox` and `seal-waits-for-renewal-in-own-window`, each with a mutation. Held and forwarded writes have none: in 84 simulated stalls
 that made the leader hold a renewal or suspect its peers, it never kept the range long enough for this rule to change a reply.
 
-**Limit.** The leader cannot see the window of another node. In 1,000 simulated bursts at the leader's own node, every renewal found its key. With the burst and the renewal at another node,
-5 of 300 did not, although they were up to 1.58 s early and the leader was about 160 ms away. Real processes show it too. With the burst at the leader and only the renewal at another node, all 400 found their key.
-The [guarantees](../../docs/guarantees.md#renewals) name this case. Letting a renewal pass the window was not built.
+In 1,000 simulated bursts at the leader's own node, every renewal found its key. So did all 400 with the burst at the leader and only the renewal at another node.
+
+## The same at another node
+
+**Symptom.** With the burst and the renewal at a node about 150 ms from the leader, a renewal up to 1.63 s early found its key expired, in 24 of 300 simulations with random bursts, delays and margins. Real processes showed it too.
+Calling such a burst an overload in the guarantees was tried first, and reverted: the queue is the store's own.
+
+**Cause.** The renewal waited in its origin's window, which the leader cannot see. Slots take turns there, but the first turn comes only when a write of the burst has finished.
+
+**Options.** Only the last was built.
+
+- Let every conditional write pass the window. Counters are conditional writes, so the window would no longer bound the main workload.
+- Report the oldest waiting renewal to the leader, so that it delays seals. That needs a new message, and the report would not stop a later write or a read from deleting the key.
+- Refuse each conditional write that has waited. That fails counters in every burst, and the lock is still lost.
+- Load the record of a queued conditional write, as the leader does for its admission queue. If the deadline is protected, and so near that a seal could precede the end of the longest wait, `startQueuedRenewal` starts the write
+  after its predecessors. A reserve of its own bounds these writes, and beyond it the renewal gets `TRYAGAIN` at once. The renewal then found its key in those 300 simulations, in 700 more, and in 10 of 10 rounds on real processes.
+
+**Cost.** One local read for each conditional write of one key that waits in a window, outside bulk mode. Its effect on throughput in an overload is not measured.
+Counters whose keys expire in 1 to 3 s count as renewals, so a burst of them beyond the reserve is refused instead of queued.
+
+**Limit.** The origin decides once, on the record that is visible when the write is queued. It misses a deadline that a write still in progress sets, which matters only for a TTL below about 3 s.
+
+**Tests.** The scenarios `renewal-passes-window-of-other-node`, `renewal-passes-window-after-its-predecessor` and `renewal-beyond-reserved-rate-is-refused`, each with a mutation.
+The scenarios at the leader now stall its record loads, since the renewal would otherwise pass the window and mask `r10-seal-ignores-own-window`.

@@ -20,6 +20,7 @@ type writeWindow struct {
 	unpipelinedCost policy.Cost // The part of usage that has command.UnpipelinedPriority.
 	queue           policy.FairQueue[*operation]
 	urgent          policy.UrgentReserve
+	renewals        policy.UrgentReserve      // For startQueuedRenewal, so that renewals cannot displace urgent writes.
 	streams         map[streamID]*writeStream // Those with a waiting write.
 	proposalDelay   proposalDelay
 }
@@ -82,6 +83,7 @@ func (op *operation) enterWindow() {
 		op.finish(replyLeaderOverloaded, message.Refused) // It had the memory of urgent writes, but not their rate.
 	} else {
 		w.queueWrite(op)
+		w.checkQueuedRenewal(op)
 	}
 }
 

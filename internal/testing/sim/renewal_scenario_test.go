@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/redis/command"
@@ -22,6 +23,25 @@ var renewalScenarios = []scenario{
 	}},
 	{"seal-waits-for-renewal-in-own-outbox", 3, 0, useDistantVoters, func(s *simulation) { s.runRenewalsAfterBurstAtLeader(1350 * time.Millisecond) }},
 	{"seal-waits-for-renewal-in-own-window", 3, 0, useDistantVoters, func(s *simulation) { s.runRenewalsAfterBurstAtLeader(1150 * time.Millisecond) }},
+	{"renewal-passes-window-of-other-node", 3, 1, useDistantVoters, func(s *simulation) {
+		s.fillWindowBeforeDeadline(2)
+		s.requireRawReplies([]*string{s.submitLine(2, command.UnpipelinedPriority, "PEXPIRE lock 60000")}, ":1\r\n")
+	}},
+	{"renewal-passes-window-after-its-predecessor", 3, 1, useDistantVoters, func(s *simulation) {
+		s.fillWindowBeforeDeadline(4)
+		s.requireRawReplies([]*string{
+			s.submitLine(4, command.PipelinedPriority, "SET lock next"),
+			s.submitLine(4, command.PipelinedPriority, "SET lock next IFEQ next PX 60000"),
+		}, "+OK\r\n", "+OK\r\n")
+	}},
+	{"renewal-beyond-reserved-rate-is-refused", 3, 1, useDistantVoters, func(s *simulation) {
+		s.fillWindowBeforeDeadline(4)
+		s.submitCommands(s.getNode(4), command.PipelinedPriority, 400, "SET {lock}:%d "+strings.Repeat("x", 2000))
+		reply := s.submitLine(4, command.PipelinedPriority, "PEXPIRE lock 60000")
+		if s.runFor(100 * time.Millisecond); !strings.HasPrefix(*reply, "-TRYAGAIN") {
+			s.failf("wrong-reply", "the reply to a renewal behind 400 writes of its connection is %q after 100 ms, expected TRYAGAIN", *reply)
+		}
+	}},
 	{"renewal-queued-past-deadline", 3, 2, useScheduledWrites, (*simulation).runRenewalQueuedPastDeadline},
 	{"late-renewal-blocks-other-slot", 3, 2, func(chosen *settings) {
 		// Every waiting proposal blocks its own slot, but only a late renewal blocks the other slots of its range.
@@ -109,21 +129,42 @@ func useDistantVoters(chosen *settings) {
 	chosen.minLatency, chosen.maxLatency = 150*time.Millisecond, 150*time.Millisecond
 }
 
+// submitBurstBeforeDeadline sets the key lock, and fills the window of origin burstMargin before its deadline.
+func (s *simulation) submitBurstBeforeDeadline(origin topology.NodeID, burstMargin time.Duration) {
+	s.runFor(8 * time.Second)
+	deadline := s.now + 5*time.Second
+	s.submitLine(1, command.UnpipelinedPriority, fmt.Sprint("SET lock owner PXAT ", (wallEpoch+int64(deadline))/int64(time.Millisecond)))
+	s.runFor(deadline - burstMargin - s.now)
+	s.submitCommands(s.getNode(origin), command.UnpipelinedPriority, 400, "SET {limit}:%d "+strings.Repeat("x", 2000))
+}
+
+// fillWindowBeforeDeadline returns when a renewal at origin is just early enough for the guarantee, with useDistantVoters.
+func (s *simulation) fillWindowBeforeDeadline(origin topology.NodeID) {
+	s.submitBurstBeforeDeadline(origin, 1300*time.Millisecond)
+	s.runFor(50 * time.Millisecond)
+}
+
 // runRenewalsAfterBurstAtLeader fills the window of node 1 burstMargin before the deadline of a lock, which its clients then renew.
 func (s *simulation) runRenewalsAfterBurstAtLeader(burstMargin time.Duration) {
-	leader := s.getNode(1)
 	for margin := 1100 * time.Millisecond; margin < burstMargin; margin += 100 * time.Millisecond {
-		s.runFor(8 * time.Second)
-		deadline := s.now + 5*time.Second
-		s.submitCommands(leader, command.UnpipelinedPriority, 1, fmt.Sprint("SET lock owner PXAT ", (wallEpoch+int64(deadline))/int64(time.Millisecond)))
-		s.runFor(deadline - burstMargin - s.now)
-		s.submitCommands(leader, command.UnpipelinedPriority, 400, "SET {limit}:%d "+strings.Repeat("x", 2000))
+		s.submitBurstBeforeDeadline(1, burstMargin)
 		s.runFor(burstMargin - margin)
-		request, err := command.Parse(2, bytes.Fields([]byte("SET lock owner IFEQ owner PX 60000")))
-		s.requireNoError(err)
-		reply := s.submitRequest(leader.id, request, command.UnpipelinedPriority)
-		if s.runFor(answerTimeout); *reply != "+OK\r\n" {
-			s.failf("wrong-reply", "the reply to a renewal %v before the deadline is %q, expected OK", margin, *reply)
+		s.stallRecordLoads(s.now + margin) // The renewal would otherwise pass the window.
+		s.requireRawReplies([]*string{s.submitLine(1, command.UnpipelinedPriority, "SET lock owner IFEQ owner PX 60000")}, "+OK\r\n")
+	}
+}
+
+func (s *simulation) submitLine(origin topology.NodeID, priority command.Priority, line string) (reply *string) {
+	request, err := command.Parse(2, bytes.Fields([]byte(line)))
+	s.requireNoError(err)
+	return s.submitRequest(origin, request, priority)
+}
+
+func (s *simulation) requireRawReplies(replies []*string, expected ...string) {
+	s.runFor(answerTimeout)
+	for index, reply := range replies {
+		if *reply != expected[index] {
+			s.failf("wrong-reply", "reply %d is %q, expected %q", index, *reply, expected[index])
 		}
 	}
 }
