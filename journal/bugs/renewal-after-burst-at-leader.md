@@ -34,8 +34,11 @@ Calling such a burst an overload in the guarantees was tried first, and reverted
 
 **Cost.** One local read for each conditional write of one key that waits in a window, outside bulk mode. Its effect on throughput in an overload is not measured.
 Counters whose keys expire in 1 to 3 s count as renewals, so a burst of them beyond the reserve is refused instead of queued.
+In a simulation, one node sent `INCR` for 1.3 s to ten keys with 1.1 to 2.4 s left, beside one burst of 400 writes of 2 KB. Before the change no write failed.
+After it, with a round trip of 250 ms, none of 1,700 writes was refused at 1,000 `INCR` a second, 812 of 4,300 at 3,000, and 3,412 of 10,800 at 8,000; with 80 ms, none, none and 710. Without the burst none was refused.
 
 **Limit.** The origin decides once, on the record that is visible when the write is queued. It misses a deadline that a write still in progress sets, which matters only for a TTL below about 3 s.
+The renewal also waits for that load. With the origin's reads stalled for 500 ms, a renewal up to 1.5 s early still found its key expired, as before the change.
 
 **Tests.** The scenarios `renewal-passes-window-of-other-node`, `renewal-passes-window-after-its-predecessor` and `renewal-beyond-reserved-rate-is-refused`, each with a mutation.
 The scenarios at the leader now stall its record loads, since the renewal would otherwise pass the window and mask `r10-seal-ignores-own-window`.
