@@ -85,6 +85,14 @@ func (e *Engine) getSilenceTimeout(p *peer) time.Duration {
 	return p.detector.GetTimeout(e.clock.now, e.getTimeoutBounds(p))
 }
 
+// getSilenceDeadline returns when p counts as failed without a further reply. Each stall of this process moves gapEndsAt,
+// so it is bounded by what one stall can add. Otherwise a node with frequent stalls would detect no failure.
+func (e *Engine) getSilenceDeadline(p *peer) clock.Instant {
+	timeout := e.getSilenceTimeout(p)
+	gapEndsAt := min(p.gapEndsAt, p.lastReplyAt.Add(timeout+p.roundTrip.GetEstimate()))
+	return max(p.lastReplyAt, gapEndsAt).Add(timeout)
+}
+
 // getTimeoutBounds keeps a failover within the lease period. The bounds are higher while load is a likelier cause of
 // silence than failure, because needless elections add to that load.
 func (e *Engine) getTimeoutBounds(p *peer) policy.TimeoutBounds {
@@ -132,7 +140,7 @@ func (e *Engine) renewLeases(stall time.Duration) {
 			p.lastReplyAt, p.replyDueAt = min(p.lastReplyAt.Add(stall), max(p.lastReplyAt, e.clock.now)), p.replyDueAt.Add(stall)
 			p.gapEndsAt = e.clock.now.Add(p.roundTrip.GetEstimate())
 		}
-		if timeoutAt := max(p.lastReplyAt, p.gapEndsAt).Add(e.getSilenceTimeout(p)); p.isLive && (e.clock.now >= timeoutAt || e.options.PolicyOverride.ApplyToChoice(false)) {
+		if timeoutAt := e.getSilenceDeadline(p); p.isLive && (e.clock.now >= timeoutAt || e.options.PolicyOverride.ApplyToChoice(false)) {
 			e.setLiveness(p, false)
 		} else if p.isLive {
 			e.nextTickAt = min(e.nextTickAt, timeoutAt)

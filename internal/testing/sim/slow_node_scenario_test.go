@@ -67,6 +67,14 @@ var slowNodeScenarios = []scenario{
 		s.requireExclusionCount(2, 16, 17)
 		s.requireSuccess(s.startCommand(s.getNode(16).process, s.slots[0], step{kind: getStep}))
 	}},
+	{"pausing-voters-replace-crashed-leader", 3, 0, nil, func(s *simulation) {
+		for _, n := range s.nodes[1:] {
+			s.repeatPauses(n, s.leasePeriod/12, s.leasePeriod/8, 6*s.leasePeriod)
+		}
+		s.runFor(s.leasePeriod)
+		s.crashNodes(1)
+		s.requireWriteWithin(2, s.leasePeriod*3/2)
+	}},
 	{"starved-voters-keep-their-leader", 3, 0, nil, func(s *simulation) {
 		s.requireExclusionCount(0, 1, 2, 3)
 		term := s.getStoredTerm(1)
