@@ -26,7 +26,8 @@ one pipeline of 40,000 values of 2 KiB took 13 to 20 s instead of 6 to 15 s (six
 (`TestWritesBeyondASlowUplinkAreRefused`). Holders could report their feed lag, for the window to count.
 
 A minority with full downlinks is now [excluded](../exclusion.md) on purpose, and its clients leave. The test that expected no failed read there had 448, all by clients that stayed.
-`TestWritesBeyondTheDownlinkOfHoldersFailNoReadAtAReadyNode` replaces it: those nodes must report that they are not ready before a read fails, and no command may fail elsewhere.
+`TestWritesBeyondTheDownlinkOfHoldersExcludeThem` requires the exclusion within 3 s, and that no command fails elsewhere. It counts the holders' failed reads only until then, but a read fails after 3.8 s.
+`TestWritesBeyondTheDownlinkOfHoldersFailNoReadAtAReadyNode` counts every read that was sent to a ready node, and is expected to fail: 3 of 2,001 reads do, and 203 of 3,798 writes.
 
 A lowest rate of 40 instead of 500 while commits queue cut `UNCERTAIN` only from 290 to 209, and successes by a fifth, so it was removed. It did drain the queues of a bulk load on slow CPUs, but only after 8 s.
 That load now fails 52 small writes in 15 s instead of 1,670 (`TestBulkLoadGetsNoOtherWriteRefused`), because the origins' first windows already fill the leaders' engines.

@@ -79,6 +79,35 @@ func TestRestartedLeaderNeedsNoRamp(t *testing.T) {
 	})
 }
 
+// Timers are late where other processes share the CPUs. Both loads are 60% of the capacity.
+func TestLateTimersGetNoWriteRefused(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		initialRate int
+		disturb     func(*admissionRun)
+	}{
+		"restart": {admissionCapacity * 6 / 10, func(r *admissionRun) { r.restartNode(r.nodes[0], time.Second) }},
+		"tripled load and distant site": {admissionCapacity * 2 / 10, func(r *admissionRun) {
+			r.addSiteRoundTrip(r.nodes[len(r.nodes)-1].site, 400*time.Millisecond, time.Minute)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runAdmissionScript(t, func(r *admissionRun) {
+				writes := startOpenLoad(r.simulation, r.nodes[1:len(r.nodes)-1], test.initialRate, admissionValueSize)
+				r.runFor(2 * time.Second)
+				for _, n := range r.nodes {
+					n.schedulingDelay = 3 * time.Millisecond
+				}
+				r.runFor(2 * time.Second)
+				test.disturb(r)
+				writes.rate = admissionCapacity * 6 / 10
+				measureLoads(r.simulation, 6*time.Second, writes)
+				assert.Zero(knownissue.ExpectIntermittentFailure(t, "late-timers-refuse-writes"), writes.failureCount, "writes %v", writes)
+			})
+		})
+	}
+}
+
 func TestOverloadDelaysNoUrgentWrite(t *testing.T) {
 	runAdmissionScript(t, func(r *admissionRun) {
 		flood := startOpenLoad(r.simulation, r.nodes, 3*admissionCapacity, admissionValueSize)

@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 // requireWrites fails unless every write of the next duration, at the nodes that are not touched, succeeds.
@@ -43,18 +46,33 @@ func TestElectionsEndOnRandomTopologies(t *testing.T) {
 	})
 }
 
+// delayLogSyncs makes every later sync of the Raft log of n take syncTime.
+func (s *simulation) delayLogSyncs(n *node, syncTime time.Duration) {
+	n.diskStalledUntil[replica.LogQueue] = s.now + syncTime
+	s.schedule(5*time.Millisecond, func() { s.delayLogSyncs(n, syncTime) })
+}
+
+// Node 4 needs the answers of all three running voters, and node 1 syncs its log before each answer.
+func TestRebootedVoterRecoversBesideSlowSyncs(t *testing.T) {
+	t.Parallel()
+	result := runScript(1, getTraceOutput(), getScenarioSettings(5, 1), func(s *simulation) {
+		s.waitUntilServing()
+		s.crashNodes(5)
+		s.delayLogSyncs(s.getNode(1), s.leasePeriod/2)
+		s.cutPower(s.getNode(4), s.leasePeriod)
+		s.runFor(15 * s.leasePeriod)
+		assert.Empty(knownissue.ExpectFailure(t, "slow-sync-blocks-rebooted-voter"), s.getNode(4).process.engine.GetStatus().Blockages)
+	})
+	assert.Nil(t, result.Violation)
+}
+
 func TestElectionWaitsForSlowSyncs(t *testing.T) {
 	t.Parallel()
 	for _, syncTime := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond, 450 * time.Millisecond} {
 		result := runScript(1, getTraceOutput(), getScenarioSettings(3, 1), func(s *simulation) {
 			run := startTimingRun(s, 100*time.Millisecond)
 			s.runFor(5 * s.leasePeriod)
-			var delaySyncs func()
-			delaySyncs = func() {
-				s.getNode(2).diskStalledUntil[replica.LogQueue] = s.now + syncTime
-				s.schedule(5*time.Millisecond, delaySyncs)
-			}
-			delaySyncs()
+			s.delayLogSyncs(s.getNode(2), syncTime)
 			s.crashNode(s.getNode(1))
 			s.runFor(2 * s.leasePeriod)
 			run.requireWrites(s.leasePeriod)

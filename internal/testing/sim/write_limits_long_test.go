@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -94,8 +95,7 @@ func TestWriteOverloadOfSlowUplinksDoesNotCollapse(t *testing.T) {
 	}
 }
 
-// The clients of an excluded node use another, so it must be excluded before it fails a read, and stay so.
-func TestWritesBeyondTheDownlinkOfHoldersFailNoReadAtAReadyNode(t *testing.T) {
+func TestWritesBeyondTheDownlinkOfHoldersExcludeThem(t *testing.T) {
 	t.Parallel()
 	runOnTopology(t, "world8", func(s *simulation) {
 		voters, holders := s.nodes[:s.voterSiteCount], s.nodes[s.voterSiteCount:]
@@ -112,6 +112,26 @@ func TestWritesBeyondTheDownlinkOfHoldersFailNoReadAtAReadyNode(t *testing.T) {
 			s.runFor(100 * time.Millisecond)
 		}
 		assert.Zero(t, writes.failureCount+reads.failureCount)
+	})
+}
+
+// The clients use a voter while their own node is not ready. A read counts even if it fails after that node's exclusion.
+func TestWritesBeyondTheDownlinkOfHoldersFailNoReadAtAReadyNode(t *testing.T) {
+	t.Parallel()
+	runOnTopology(t, "world8", func(s *simulation) {
+		for _, n := range s.nodes[s.voterSiteCount:] {
+			n.downlink.bytesPerSecond = 2e6
+		}
+		origins := slices.Clone(s.nodes)
+		writes, reads := startOpenLoad(s, origins, 400, 16<<10), startOpenLoad(s, origins, 200, 0)
+		for range 100 {
+			for index, n := range s.nodes {
+				origins[index] = chooseValue(n.process.engine.GetStatus().IsReady, n, s.nodes[index%s.voterSiteCount])
+			}
+			s.runFor(100 * time.Millisecond)
+		}
+		t.Logf("writes %v, reads %v", writes, reads)
+		assert.Zero(knownissue.ExpectIntermittentFailure(t, "write-overload-of-slow-links"), reads.failureCount)
 	})
 }
 
