@@ -276,6 +276,7 @@ Two clusters at a time shared four CPUs of a machine whose load average was 40 t
 | `09c7ac5a` | 2,289,933 | 363 | 0 | 124 | Write resumption 2, local reads 7, and two reads through a proxy that took 4.25 s |
 | `45aaa282` | 2,643,975 | 417 | 0 | 28 | Local reads 3, all in the relay scenario |
 | `13fc01ec`, the relay scenario alone | 631,503 | 70 | 0 | 2 | None |
+| The engine of `22c62842`, on eight CPUs beside other tests | 2,577,283 | 354 | 0 | 19 | Write resumption 1, local reads 4. Two exports failed |
 
 The misses follow the stalls, and the node logs that were read report a lack of CPU time, which the promises exclude. The slowest write resumed 3.0 s after its fault.
 The keyspace scenario at `45aaa282` had no stall: there, writes resumed within 1.21 s of the last fault, and no idle key took over 27 ms to read at an untouched site.
