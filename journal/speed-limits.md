@@ -20,8 +20,29 @@ The edge had 15 s of warm-up and 10 s of checks; the reads had 20,000 keys and r
 ## Not shown to be at a limit
 
 **The edge's tail in these runs.** A clock bound of 100 µs did not lower the p99 in either version, so something other than the clock set it. I suspected the second cluster, which was wrong.
-Alone on the machine and with 22 s of warm-up, `f8174db8` had 5.5, 5.7 and 4.7 ms, and `b1d367f` 3.0, 2.6 and 2.7. With the bound of 100 µs the new commit had 3.0 ms in both runs that finished. **That is a regression, and it was not traced.**
-A third of this load is freezes under the default `urgent_keys`. Two runs without that setting on a busy machine had 6.4 and 7.4 ms, against 2.5 and 243 with it, which does not support it as the cause.
+Alone on the machine and with 22 s of warm-up, `f8174db8` had 5.5, 5.7 and 4.7 ms, and `b1d367f` 3.0, 2.6 and 2.7. With the bound of 100 µs the new commit had 3.0 ms in both runs that finished. That is a regression.
+
+**Most of it comes from the [event loops'](event-loops.md) wait that keeps the processor.** These are four rounds on a machine with almost no steal, with two clusters at once that swapped CPUs after each round,
+and `WARM_UP_SECONDS=15 COST_SECONDS=2 ROUND_SECONDS=10`. A round has 125,000 checks; a temporary change of the generator recorded the time and latency of each.
+
+| Build | Check p99 in ms | Thousands of checks over 1 ms | Cores | µs per check |
+|---|---|---|---|---|
+| `b1d367f` | 2.55, 2.58, 2.78, 2.78 | 5.7 to 7.0 | 1.12 to 1.21 | 46 to 53 |
+| `345fc437`, the last commit without event loops | 4.08, 2.42, 2.60, 2.81 | 5.8 to 8.6 | 1.19 to 1.36 | 50 to 56 |
+| `d2690433`, the first with them | 4.46, 15.99, 2.93, 2.95 | 9.0 to 12.4 | 0.98 to 1.03 | 35 to 40 |
+| `470d1a77` | 4.33, 3.27, 4.00, 4.15 | 10.5 to 12.4 | 1.00 to 1.05 | 31 to 34 |
+| The same without `heapfault` | 3.33, 3.44, 3.62, 3.51 | 10.7 to 11.5 | 0.98 to 1.01 | 33 to 35 |
+| The same with `waitPolicy.chooseTimeout` always 0 | 2.94, 2.78, 3.28, 2.67 | 7.7 to 8.7 | 1.08 to 1.11 | 34 to 41 |
+
+So a loop that always waits in the runtime's poller removes about 1.0 of the 1.3 ms, for 9% more CPU time. **That change is not made:** its effect on the proxy, on saturated nodes and on the read benchmarks is not measured.
+Why the wait delays checks is not shown either. In every build, most checks over 2.5 ms fall into the same 20 ms of the grid's step of 48 ms, so the likely cause is that the goroutines which a step wakes compete with the loop for a processor.
+
+These guesses were wrong:
+
+- **Later writes, from relays or smaller margins.** Between 3,100 and 3,700 reads waited in every build, and at most 14 were slow.
+- **Garbage collection.** Every build had 3 to 5 cycles in a round. Without the checks from 20 ms before a cycle to 250 ms after it, `470d1a77` still had a p99 of 3.2 to 4.4 ms, and `b1d367f` 2.5 to 2.8.
+- **A change after `fd0cbfc4`.** In three other rounds, of which two had heavy steal, it had 4.3, 3.8 and 4.2 ms, and `470d1a77` had 5.1, 3.9 and 3.8. The [earlier 1.84 to 2.14 ms](coarse-grid.md) were at 2,000 writes a second.
+- **The default `urgent_keys`,** which covers a third of these writes. Without it, the same three rounds had 3.9, 3.2 and 5.4 ms.
 
 **An applied write: 17 to 20 µs, goal 10.** At 25,000 writes a second, its profile has no large part:
 
