@@ -152,12 +152,16 @@ func (g *inputGenerator) sendRecoveryAnswers(n *testNode) {
 	}
 	base, term := g.drawBase(drawElement(g, n, g.nodes[0]))
 	suffixBase := storage.LogBase{Position: g.mutatePosition(base.Position), Voters: g.mutateVoters(base.Voters)}
-	suffix := rangelog.Log{Base: suffixBase.Position, Decoded: g.drawEntries(suffixBase, term)}
+	// The indexes may overflow, which a rangelog.Log does not permit.
+	entries, last := g.drawEntries(suffixBase, term), suffixBase.Position
+	if len(entries) > 0 {
+		last = entries[len(entries)-1].Position
+	}
 	answer := &message.RecoveryAnswer{Nonce: nonce}
 	answer.Answer = recovery.Answer{
-		Base: suffixBase, Entries: suffix.Decoded,
-		State: recovery.State(g.mutateNumber(uint64(recovery.Running))), IsLeader: true, Term: g.mutateNumber(term), Last: g.mutatePosition(suffix.GetLast()),
-		CommitIndex: g.mutateNumber(suffix.GetLastIndex()), CommittedVoters: g.mutateVoters(base.Voters), LatestVoters: g.mutateVoters(base.Voters),
+		Base: suffixBase, Entries: entries,
+		State: recovery.State(g.mutateNumber(uint64(recovery.Running))), IsLeader: true, Term: g.mutateNumber(term), Last: g.mutatePosition(last),
+		CommitIndex: g.mutateNumber(last.Index), CommittedVoters: g.mutateVoters(base.Voters), LatestVoters: g.mutateVoters(base.Voters),
 	}
 	n.receiveFromOtherVoters(answer)
 	if v := n.getVoter(); v != nil && v.recovery != nil {
