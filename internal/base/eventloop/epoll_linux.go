@@ -65,11 +65,10 @@ func (e *epollSet) setTimer(delay time.Duration) {
 	_ = unix.TimerfdSettime(e.timerDescriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(max(1, int64(delay)))}, nil)
 }
 
-// pollEvents keeps the goroutine's processor while it waits. The runtime's preemption signal ends the wait, so it
-// does not delay a garbage collection.
-func pollEvents(descriptor int, events []unix.EpollEvent, timeout time.Duration) []unix.EpollEvent {
+// pollEvents does not wait, so it need not tell the scheduler.
+func pollEvents(descriptor int, events []unix.EpollEvent) []unix.EpollEvent {
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT,
-		uintptr(descriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), uintptr(timeout.Milliseconds()), 0, 0)
+		uintptr(descriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
 	if errno != 0 {
 		return nil
 	}
@@ -83,7 +82,7 @@ func (e *epollSet) parkUntilReady() { _ = e.rawNotifier.Read(e.onNotifierReady) 
 func (e *epollSet) pollNotifier(notifier uintptr) (isReady bool) {
 	events := [1]unix.EpollEvent{{Events: unix.EPOLLIN | unix.EPOLLONESHOT}}
 	if e.isNotifierArmed {
-		isReady = len(pollEvents(int(notifier), events[:], 0)) > 0
+		isReady = len(pollEvents(int(notifier), events[:])) > 0
 	} else {
 		_ = unix.EpollCtl(int(notifier), unix.EPOLL_CTL_MOD, e.descriptor, &events[0])
 	}

@@ -10,6 +10,10 @@ import (
 )
 
 const (
+	// timeSlice is the time after which a loop parks even if events are ready, so that other goroutines get its processor.
+	timeSlice = time.Millisecond
+	// processorCountInterval limits the calls of runtime.GOMAXPROCS, which takes the scheduler's lock.
+	processorCountInterval = 10 * time.Millisecond
 	// A further loop starts if each has socketsPerLoop ready sockets, or one has been ready for maxQueueDelay. Less work
 	// would be done before another thread has woken.
 	socketsPerLoop = 6
@@ -44,7 +48,9 @@ type Poller struct {
 	busyCount  int
 	hasWaiter  bool
 	spareCount int
-	policy     waitPolicy
+	// processorCount is GOMAXPROCS at processorsCountedAt.
+	processorCount      int
+	processorsCountedAt time.Duration
 	// resumedAt is when a loop last returned from the runtime's poller.
 	resumedAt time.Duration
 	// hasMoreEvents is set if the last poll filled its buffer.
@@ -65,7 +71,7 @@ func NewPoller() (*Poller, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Poller{epoll: epoll, loopStarts: make(chan struct{}, maxSpareCount), policy: waitPolicy{processorCount: runtime.GOMAXPROCS(0)}}
+	p := &Poller{epoll: epoll, loopStarts: make(chan struct{}, maxSpareCount), processorCount: runtime.GOMAXPROCS(0)}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.startLoop()
@@ -90,7 +96,7 @@ func (p *Poller) AwaitDispatch() {
 	p.mutex.Lock()
 	// epoll reports in order of readiness, and each socket has at most one event.
 	for count := 0; !p.isClosed && count <= len(p.sockets); count += len(buffer) {
-		if p.queueEvents(pollEvents(p.epoll.descriptor, buffer[:], 0)); !p.hasMoreEvents {
+		if p.queueEvents(pollEvents(p.epoll.descriptor, buffer[:])); !p.hasMoreEvents {
 			break
 		}
 	}
@@ -137,7 +143,7 @@ func (p *Poller) runLoop(buffer *eventBuffer) {
 		switch {
 		case p.ready.length > 0:
 			mayFindEvents = p.runHandler(p.ready.popSocket())
-		case p.isClosed || p.hasWaiter && !mayFindEvents || p.busyCount > p.policy.processorCount+1:
+		case p.isClosed || p.hasWaiter && !mayFindEvents || p.busyCount > p.processorCount+1:
 			p.busyCount--
 			return
 		case p.hasWaiter || p.hasMoreEvents:
@@ -157,26 +163,29 @@ func (p *Poller) pollWithoutWaiting(buffer *eventBuffer, yieldsProcessor bool) {
 	if yieldsProcessor {
 		runtime.Gosched()
 	}
-	events := pollEvents(p.epoll.descriptor, buffer[:], 0)
+	events := pollEvents(p.epoll.descriptor, buffer[:])
 	p.mutex.Lock()
 	p.queueEvents(events)
 }
 
-// waitForEvents releases the mutex meanwhile.
+// waitForEvents releases the mutex meanwhile. It waits in the runtime's poller: a wait that keeps the processor saves CPU time,
+// but raises the p99 of reads at a node that applies many writes (journal/speed-limits.md).
 func (p *Poller) waitForEvents(buffer *eventBuffer) {
 	now := getTime()
-	p.policy.updateTimeout(now)
-	timeout, isSliceOver := p.policy.timeout, now-p.resumedAt >= timeSlice
+	if now-p.processorsCountedAt >= processorCountInterval {
+		p.processorCount, p.processorsCountedAt = runtime.GOMAXPROCS(0), now
+	}
+	isSliceOver := now-p.resumedAt >= timeSlice
 	p.hasWaiter, p.busyCount = true, p.busyCount-1
 	p.mutex.Unlock()
 	var events []unix.EpollEvent
 	if !isSliceOver {
-		events = pollEvents(p.epoll.descriptor, buffer[:], timeout)
+		events = pollEvents(p.epoll.descriptor, buffer[:])
 	}
 	mustPark := len(events) == 0
 	if mustPark {
 		p.epoll.parkUntilReady()
-		events = pollEvents(p.epoll.descriptor, buffer[:], 0)
+		events = pollEvents(p.epoll.descriptor, buffer[:])
 	}
 	p.mutex.Lock()
 	if p.hasWaiter, p.busyCount = false, p.busyCount+1; mustPark {
@@ -250,7 +259,7 @@ func (p *Poller) runHandler(s *Socket) (hasStayed bool) {
 	if handler == nil {
 		return true
 	}
-	if p.ready.length > 0 && p.busyCount < p.policy.processorCount &&
+	if p.ready.length > 0 && p.busyCount < p.processorCount &&
 		(p.ready.length >= socketsPerLoop*p.busyCount || getTime()-p.ready.head.readyAt > maxQueueDelay) {
 		p.startLoop()
 	}
@@ -260,9 +269,7 @@ func (p *Poller) runHandler(s *Socket) (hasStayed bool) {
 	p.mutex.Unlock()
 	isFinished := handler(s.descriptor, hasEvent) || s.reads.checkDeadline() != nil
 	p.mutex.Lock()
-	if hasStayed = s.isOnLoop; hasStayed {
-		p.policy.stayedCount++
-	} else {
+	if hasStayed = s.isOnLoop; !hasStayed {
 		p.busyCount++
 	}
 	if s.state, s.isOnLoop = handlerIdle, false; isFinished {
@@ -275,7 +282,6 @@ func (p *Poller) runHandler(s *Socket) (hasStayed bool) {
 }
 
 func (p *Poller) leaveLoop() {
-	p.policy.leftCount++
 	if p.busyCount--; p.ready.length > 0 || !p.hasWaiter {
 		p.startLoop()
 	}
