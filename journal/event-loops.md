@@ -90,3 +90,5 @@ than `GOMAXPROCS` + 1. The same load then had 7 to 10 goroutines in loops or han
 
 **Any poll could consume the timer's event,** which comes 100 µs before the due time, but only the waiting loop polls until then. The scheduled handler then ran at the next event or `AwaitDispatch`.
 Such a poll now sets the timer again.
+
+The wait that keeps the processor was [removed later](speed-limits.md#not-shown-to-be-at-a-limit), because it lengthened the tail of checks beside many writes.

@@ -34,7 +34,16 @@ and `WARM_UP_SECONDS=15 COST_SECONDS=2 ROUND_SECONDS=10`. A round has 125,000 ch
 | The same without `heapfault` | 3.33, 3.44, 3.62, 3.51 | 10.7 to 11.5 | 0.98 to 1.01 | 33 to 35 |
 | The same with `waitPolicy.chooseTimeout` always 0 | 2.94, 2.78, 3.28, 2.67 | 7.7 to 8.7 | 1.08 to 1.11 | 34 to 41 |
 
-So a loop that always waits in the runtime's poller removes about 1.0 of the 1.3 ms, for 9% more CPU time. **That change is not made:** its effect on the proxy, on saturated nodes and on the read benchmarks is not measured.
+So a loop that always waits in the runtime's poller removes about 1.0 of the 1.3 ms, for 9% more CPU time. `da151706` makes that change, because the tail is the main job's number.
+A second comparison, of three alternating runs, did not confirm the gain. Only its last pair had a quiet host:
+
+| | Edge check p99 in ms | Edge cores | Proxy p99 at 25,000 checks a second | The proxy's µs per check |
+|---|---|---|---|---|
+| Before | 21, 14, 2.80 | 1.32, 1.35, 0.90 | 35, 583, 2.6 | 85, 87, 69 |
+| After | 5.9, 7.3, 2.76 | 1.33, 1.37, 0.98 | 5.3, 3.2, 4.6 | 75, 74, 70 |
+
+It is kept: the edge's p99 was lower in six of the seven rounds of both comparisons and equal in one, and the stalls under steal were shorter. Saturated nodes and the read benchmarks were not measured again.
+
 Why the wait delays checks is not shown either. In every build, most checks over 2.5 ms fall into the same 20 ms of the grid's step of 48 ms, so the likely cause is that the goroutines which a step wakes compete with the loop for a processor.
 
 These guesses were wrong:

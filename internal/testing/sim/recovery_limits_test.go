@@ -246,3 +246,9 @@ func TestRecoveryOfASoleVoterNeedsEveryNodeThatMayHaveItsRole(t *testing.T) {
 		s.keepsOldFiles = false
 	})
 }
+
+// The seed restores both disks of a cluster, moves its only voter, and recovers by force. Other engine changes may shift it.
+func TestFormerVoterBecomesReadyAfterRecoveryDuringItsMove(t *testing.T) {
+	t.Parallel()
+	assert.Nil(knownissue.ExpectIntermittentFailure(t, "voter-move-stalls-after-recovery"), Run(2045829, getTraceOutput()).Violation)
+}
