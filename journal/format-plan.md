@@ -11,3 +11,10 @@ The upgrade from disk format 1 and wire version 5 needs a full stop, so everythi
 | Timestamps and users of writes | A new entry kind | An entry's first byte is its kind, so old entries stay readable |
 | Users and settings | Reserved keys, and node metadata in the log | Ordinary entries. A [separate document](replicated-settings.md) was built instead |
 | Request IDs | An ordinary key with an expiry | Ordinary entries |
+
+## Cluster version 10
+
+The fixes after `ef148fdb` share one version, which was added before any of them, so that each could test its form against versions 8 and 9.
+Version 8 stays supported: dropping it would remove no format, because the data of every release must still open, and it would cost the users of `b1d367f` a second rolling upgrade.
+A tenth of the simulator's seeds start at version 9 and finish the upgrade among their faults, beside the fifth that start at version 8.
+docs/network.md lists the forms.

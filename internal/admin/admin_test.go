@@ -53,7 +53,7 @@ func newFakeCluster(t *testing.T) (*config.Config, []*fakeNode) {
 	for index := range nodes {
 		site := fmt.Sprintf("site%d", index)
 		file.AddSite(topology.Site{Name: site, IsVoter: index < 3}, []string{"127.0.0.1"}, config.NewPorts(7000))
-		nodes[index] = &fakeNode{state: status.Node{Name: site + "-0", Site: site, ProcessID: "process-" + site, MaxWireVersion: 9}}
+		nodes[index] = &fakeNode{state: status.Node{Name: site + "-0", Site: site, ProcessID: "process-" + site, MaxWireVersion: int(topology.LatestClusterVersion)}}
 		nodes[index].server = httptest.NewUnstartedServer(newFakeHandler(nodes[index]))
 		t.Cleanup(nodes[index].server.Close)
 		file.Nodes[index].AdminAddress = nodes[index].server.Listener.Addr().String()

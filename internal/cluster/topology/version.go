@@ -11,12 +11,14 @@ type ClusterVersion uint16
 const (
 	// ClusterVersion8 is the version of release b1d367f.
 	ClusterVersion8 ClusterVersion = 8
-	// ClusterVersion9 follows the version of release b1d367f. Each of its forms has a method of Cluster named Supports...
+	// ClusterVersion9 is the version of release ef148fdb. Each form of it, and of later versions, has a method named Supports...
 	ClusterVersion9 ClusterVersion = 9
+	// ClusterVersion10 follows the version of release ef148fdb.
+	ClusterVersion10 ClusterVersion = 10
 	// MinClusterVersion is the lowest version at which this release runs.
 	MinClusterVersion = ClusterVersion8
 	// LatestClusterVersion is the version of a new cluster.
-	LatestClusterVersion = ClusterVersion9
+	LatestClusterVersion = ClusterVersion10
 )
 
 // HasClusterVersion reports whether nodes may produce the forms of version.

@@ -10,11 +10,11 @@ import (
 // The wire versions of this build. docs/network.md has the rules for changing them.
 const (
 	minWireVersion = WireVersion(topology.MinClusterVersion)
-	maxWireVersion = 9
+	maxWireVersion = 10
 )
 
 // upgradeHint ends the refusal of a peer that is too old.
-const upgradeHint = "a rolling upgrade starts from release b1d367f after leasekv upgrade finish; " +
+const upgradeHint = "a rolling upgrade starts from release b1d367f after leasekv upgrade finish, or from a later one; " +
 	"from an earlier state, stop every node and start all with the new release"
 
 // WireVersion numbers the formats of everything that nodes send to each other.

@@ -185,11 +185,11 @@ func TestUpgradeFinishNeedsEveryMemberAndEndsDowngrades(t *testing.T) {
 	for range 2 {
 		d.runTool("upgrade", "finish")
 	}
-	requireDiskFormat(5)
-	require.Equal(t, "9\n", d.runTool("config", "get", "cluster_version"))
+	requireDiskFormat(6)
+	require.Equal(t, "10\n", d.runTool("config", "get", "cluster_version"))
 	require.NotContains(t, d.runTool("status"), "unfinished")
 	state, err := admin.NewClient(d.loadConfig().Cluster.FindNode("d-0").AdminAddress).GetStatus(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, 9, state.MinWireVersion)
+	require.Equal(t, 10, state.MinWireVersion)
 	requireContent("d-0")
 }

@@ -135,7 +135,7 @@ func (s *simulation) injectFaults() {
 	if s.hasFullDisks {
 		s.scheduleFullDisks()
 	}
-	if s.startsAtVersion8 {
+	if s.startsAtVersion8 || s.startsAtVersion9 {
 		s.schedule(s.drawDuration(0, s.faultPhase), func() { s.finishUpgrade(s.getNode(drawElement(s.random, s.cluster.Nodes...).ID)) })
 	}
 	for end := s.now + s.faultPhase; s.now < end; s.runFor(s.drawDuration(0, 2*s.faultInterval)) {

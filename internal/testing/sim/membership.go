@@ -59,6 +59,8 @@ func (s *simulation) configureCluster(sites []topology.Site, nodes []topology.No
 	s.requireNoError(err)
 	if s.startsAtVersion8 {
 		next = next.WithClusterVersion(max(topology.ClusterVersion8, s.recordedSettings.ClusterVersion))
+	} else if s.startsAtVersion9 {
+		next = next.WithClusterVersion(max(topology.ClusterVersion9, s.recordedSettings.ClusterVersion))
 	}
 	s.adoptCluster(next)
 }

@@ -62,6 +62,8 @@ type settings struct {
 	hasSealedKeys bool
 	// startsAtVersion8 keeps the forms of cluster version 9 off until finishUpgrade, which a random run calls during its faults.
 	startsAtVersion8 bool
+	// startsAtVersion9 does the same for the forms of cluster version 10 alone. startsAtVersion8 overrides it.
+	startsAtVersion9 bool
 	// hasDocuments enables compression. The second scan that finds a dictionary unused deletes it.
 	hasDocuments bool
 	// hasEqualNonces gives every process the same nonce in its terms, which otherwise happens once in 16 million pairs.
@@ -128,6 +130,7 @@ func drawSettings(seed uint64) settings {
 	chosen.hasSealedKeys = chosen.slotCount > 1 && seed%3 != 0
 	chosen.hasFullDisks = seed%11 == 10
 	chosen.hasMixedVersions, chosen.startsAtVersion8 = seed%4 == 0, seed%5 == 0
+	chosen.startsAtVersion9 = seed%10 == 3
 	chosen.exceedsAssumptions = random.IntN(5) == 0
 	if chosen.exceedsAssumptions {
 		chosen.faultNames = append(chosen.faultNames, drawElement(random, "many restored disks", "many restored disks", "host change"))
