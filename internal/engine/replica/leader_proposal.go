@@ -151,7 +151,7 @@ func (v *voter) loadRecords(p *proposal) (isLoaded bool) {
 	}
 	if !p.isLoading {
 		p.isLoading = true
-		v.replica.startLoad(p.request.Keys, func(records []storage.Record, view *lease.View) {
+		v.replica.startLoad(p.request.GetStoredKeys(), func(records []storage.Record, view *lease.View) {
 			if p.isDropped {
 				return
 			}
@@ -282,13 +282,13 @@ func (v *voter) getNextPosition(batch []*rangelog.Entry) storage.Position {
 
 // getLatestRecords returns the records of p's keys after the whole log and batch. They must be loaded, unless p needs none.
 func (v *voter) getLatestRecords(p *proposal, batch []*rangelog.Entry) []storage.Record {
-	request := p.request
-	records := make([]storage.Record, len(request.Keys))
-	if !v.needsRecords(request) {
+	keys := p.request.GetStoredKeys()
+	records := make([]storage.Record, len(keys))
+	if !v.needsRecords(p.request) {
 		return records
 	}
-	batched, logged := rangelog.SelectEntries(batch, request.Keys), rangelog.SelectEntries(v.log.GetEntriesAfter(p.loadedIndex), request.Keys)
-	for index, key := range request.Keys {
+	batched, logged := rangelog.SelectEntries(batch, keys), rangelog.SelectEntries(v.log.GetEntriesAfter(p.loadedIndex), keys)
+	for index, key := range keys {
 		hash := rangelog.HashKey(key)
 		record := rangelog.FindRecord(batched, key, hash)
 		if record == nil {
