@@ -4,4 +4,5 @@
 //   - faultsuite injects faults into real processes under load. It and sim check their histories against model.
 //   - e2e tests the commands of the binary.
 //   - knownissue marks the tests of open bugs.
+//   - stalltest runs scenarios that depend on real timeouts.
 package testing

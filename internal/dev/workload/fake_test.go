@@ -30,11 +30,11 @@ type fakeCluster struct {
 
 const noReply = "no reply"
 
-func startFakeCluster(t *testing.T, siteCount, nodesPerSite int) *fakeCluster {
+func startFakeCluster(t testing.TB, siteCount, nodesPerSite int) *fakeCluster {
 	return startFakeClusterWithTLS(t, siteCount, nodesPerSite, nil)
 }
 
-func startFakeClusterWithTLS(t *testing.T, siteCount, nodesPerSite int, configuration *tls.Config) *fakeCluster {
+func startFakeClusterWithTLS(t testing.TB, siteCount, nodesPerSite int, configuration *tls.Config) *fakeCluster {
 	cluster := &fakeCluster{values: map[string]string{}, firstValues: map[string]string{}}
 	for siteIndex := range siteCount {
 		site := Site{Name: fmt.Sprintf("site%d", siteIndex), GetHolderIndexes: func(slot topology.Slot) []int {

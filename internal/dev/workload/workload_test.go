@@ -19,6 +19,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/testing/stalltest"
 )
 
 func TestRunAcceptsCorrectCluster(t *testing.T) {
@@ -149,33 +150,35 @@ func TestRunAcceptsRefusalsAndUnknownOutcomes(t *testing.T) {
 func TestRunAvoidsFailedNode(t *testing.T) {
 	t.Parallel()
 	for _, isSilent := range []bool{false, true} {
-		cluster := startFakeCluster(t, 1, 2)
-		failedNode := cluster.sites[0].Nodes[0]
-		options := cluster.newOptions()
-		options.ReadRate, options.WriteRate, options.HotWriteRate, options.MinSuccessRatio = 600, 100, 0, 0.01
-		if err := Load(t.Context(), options); err != nil {
-			t.Fatal(err)
-		}
-		options.SkipLoad, options.RequestTimeout = true, time.Second
-		var hasRefusedDial atomic.Bool
-		options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-			if !isSilent && address == failedNode.ClientAddress {
-				hasRefusedDial.Store(true)
-				return nil, errors.New("connection refused")
+		stalltest.Run(t, func(t testing.TB) {
+			cluster := startFakeCluster(t, 1, 2)
+			failedNode := cluster.sites[0].Nodes[0]
+			options := cluster.newOptions()
+			options.ReadRate, options.WriteRate, options.HotWriteRate, options.MinSuccessRatio = 600, 100, 0, 0.01
+			if err := Load(t.Context(), options); err != nil {
+				t.Fatal(err)
 			}
-			return DialTCP(ctx, address)
-		}
-		cluster.setIntercept(func(nodeName string, _ []string) string {
-			if nodeName == failedNode.Name {
-				return noReply
+			options.SkipLoad, options.RequestTimeout = true, time.Second
+			var hasRefusedDial atomic.Bool
+			options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+				if !isSilent && address == failedNode.ClientAddress {
+					hasRefusedDial.Store(true)
+					return nil, errors.New("connection refused")
+				}
+				return DialTCP(ctx, address)
 			}
-			return ""
+			cluster.setIntercept(func(nodeName string, _ []string) string {
+				if nodeName == failedNode.Name {
+					return noReply
+				}
+				return ""
+			})
+			// The read-back succeeds only if the other node gets the requests.
+			report, err := Run(t.Context(), options)
+			if err != nil || !hasRefusedDial.Load() && report.Total.Checks.FailureCount+report.Total.Writes.FailureCount+report.ProbeWrites.FailureCount == 0 {
+				t.Fatalf("isSilent = %t: error = %v, expected a refused dial or failed requests, and no error", isSilent, err)
+			}
 		})
-		// The read-back succeeds only if the other node gets the requests.
-		report, err := Run(t.Context(), options)
-		if err != nil || !hasRefusedDial.Load() && report.Total.Checks.FailureCount+report.Total.Writes.FailureCount+report.ProbeWrites.FailureCount == 0 {
-			t.Fatalf("isSilent = %t: error = %v, expected a refused dial or failed requests, and no error", isSilent, err)
-		}
 	}
 }
 

@@ -83,7 +83,7 @@ func (l *link) openConnection(route *route, stalled *outboundConnection) (*outbo
 	request, reply, err := l.exchangeHandshakes(socket, route, stalledSequence, stalledByteCount)
 	if err != nil {
 		socket.resetConnection()
-		l.peer.recordHandshakeError(err)
+		l.peer.recordHandshakeError(err, time.Since(dialledAt))
 		return nil, err
 	}
 	l.peer.listener.incarnation.Store(reply.Incarnation)

@@ -75,8 +75,9 @@ func isBlockedDial(err error) bool {
 }
 
 // recordHandshakeError suspects a black hole after a timeout, because a TLS handshake has full segments.
-func (p *peer) recordHandshakeError(err error) {
-	if errors.Is(err, os.ErrDeadlineExceeded) {
+// The acceptor has the same timeout, and closes the connection if its own ends first.
+func (p *peer) recordHandshakeError(err error, duration time.Duration) {
+	if errors.Is(err, os.ErrDeadlineExceeded) || duration > p.transport.timeouts.handshake/2 {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.smallSegmentsUntil = p.transport.scheduler.GetTime() + smallSegmentPeriod

@@ -71,9 +71,7 @@ func TestTCPCrossesMTUBlackHole(t *testing.T) {
 		emulator := newTestEmulator(t, "a", 4)
 		sender, receiver := testMode{credentials: newTestCredentials(t)}.newPair(t, emulator)
 		sender.timeouts.receipt, receiver.timeouts.receipt = 120*time.Millisecond, 120*time.Millisecond
-		if !isConnected {
-			sender.timeouts.handshake = time.Second
-		}
+		sender.timeouts.handshake = time.Second // As in production, it is below the timeout of unacknowledged bytes.
 		// A late reply lets the sender see the end of the previous connection first.
 		receiver.options.GetClusterID = func() uint64 {
 			time.Sleep(20 * time.Millisecond)
@@ -91,6 +89,19 @@ func TestTCPCrossesMTUBlackHole(t *testing.T) {
 		})
 		require.True(t, !isConnected || sender.listsProblem(status.HalfOpenConnection))
 	}
+}
+
+func TestAcceptorsHandshakeTimeoutRevealsMTUBlackHole(t *testing.T) {
+	t.Parallel()
+	emulator := newTestEmulator(t, "a", 4)
+	sender, receiver := testMode{credentials: newTestCredentials(t)}.newPair(t, emulator)
+	sender.timeouts.handshake, receiver.timeouts.handshake = 2*time.Second, 1100*time.Millisecond
+	receiver.Start(receiver.recordNonEmptyMessage)
+	setFilter(t, emulator, wan.Filter{MTU: 1280})
+	waitUntil(t, "a large message arrives", func() bool {
+		sender.Send(2, SnapshotChannel, buildPayload(1, 200))
+		return slices.Contains(receiver.getSequences(), 1)
+	})
 }
 
 func TestMTUBlackHoleInterruptsNoConnectionOfAWrite(t *testing.T) {

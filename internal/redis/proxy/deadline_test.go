@@ -14,6 +14,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/routing"
+	"github.com/leasekv/leasekv/internal/testing/stalltest"
 )
 
 var withShortTimeout = newOptions(3*time.Second, testTimeout)
@@ -22,27 +23,31 @@ func TestUncertainFollowsTheDeadlineOfTheWrite(t *testing.T) {
 	for name, closesConnection := range map[string]bool{"silence": false, "lost connection": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startProxy(t, withShortTimeout)
-			c.nodes[0].hasDeadlines.Store(true)
-			startTime := time.Now()
-			client := c.connectClient("SET bar 1")
-			write := c.nodes[0].expectCommands("SET bar 1")
-			if closesConnection {
-				require.NoError(t, write.connection.Close())
-			}
-			client.expectReplies("-UNCERTAIN")
-			require.WithinRange(t, write.deadline, startTime, time.Now())
+			stalltest.Run(t, func(t testing.TB) {
+				c := startProxy(t, withShortTimeout)
+				c.nodes[0].hasDeadlines.Store(true)
+				startTime := time.Now()
+				client := c.connectClient("SET bar 1")
+				write := c.nodes[0].expectCommands("SET bar 1")
+				if closesConnection {
+					require.NoError(t, write.connection.Close())
+				}
+				client.expectReplies("-UNCERTAIN")
+				require.WithinRange(t, write.deadline, startTime, time.Now())
+			})
 		})
 	}
 }
 
 func TestWaitBehindAWriteCountsTowardsTheTimeout(t *testing.T) {
 	t.Parallel()
-	c := startProxy(t, withShortTimeout)
-	client := c.connectClient("INCR bar", "WATCH bar", "MULTI", "GET bar", "EXEC")
-	c.nodes[0].expectCommands("INCR bar")
-	client.expectReplies("-UNCERTAIN", "+OK", "+OK", "+QUEUED", "*-1")
-	c.nodes[0].expectCommands("UNWATCH")
+	stalltest.Run(t, func(t testing.TB) {
+		c := startProxy(t, withShortTimeout)
+		client := c.connectClient("INCR bar", "WATCH bar", "MULTI", "GET bar", "EXEC")
+		c.nodes[0].expectCommands("INCR bar")
+		client.expectReplies("-UNCERTAIN", "+OK", "+OK", "+QUEUED", "*-1")
+		c.nodes[0].expectCommands("UNWATCH")
+	})
 }
 
 func TestTLSRecordsBehindAnUncertainWriteDoNotOvertakeIt(t *testing.T) {
@@ -137,35 +142,41 @@ func TestClientDeadlineReachesTheNode(t *testing.T) {
 
 func TestUnreadPipelineIsRefusedWholeOnceItIsLate(t *testing.T) {
 	t.Parallel()
-	const writeCount = 1000
-	c := startProxy(t, withShortTimeout)
-	client := c.connectClient(append([]string{"DBSIZE"}, slices.Repeat([]string{"SET bar " + strings.Repeat("v", 1000)}, writeCount)...)...)
-	c.nodes[1].expectCommands("DBSIZE")
-	client.expectReplies("-TRYAGAIN no node answered")
-	client.expectReplies(slices.Repeat([]string{"-TRYAGAIN timeout before the write could start; for a bulk load"}, writeCount)...)
+	stalltest.Run(t, func(t testing.TB) {
+		const writeCount = 1000
+		c := startProxy(t, withShortTimeout)
+		client := c.connectClient(append([]string{"DBSIZE"}, slices.Repeat([]string{"SET bar " + strings.Repeat("v", 1000)}, writeCount)...)...)
+		c.nodes[1].expectCommands("DBSIZE")
+		client.expectReplies("-TRYAGAIN no node answered")
+		client.expectReplies(slices.Repeat([]string{"-TRYAGAIN timeout before the write could start; for a bulk load"}, writeCount)...)
+	})
 }
 
 func TestKeyspaceCommandBehindAWriteDoesNotRestartTheTimeout(t *testing.T) {
 	t.Parallel()
-	c := startProxy(t, withShortTimeout)
-	client := c.connectClient("INCR bar", "DBSIZE", "INCR foo")
-	c.nodes[0].expectCommands("INCR bar")
-	client.expectReplies("-UNCERTAIN", "-TRYAGAIN no node answered", "-TRYAGAIN timeout before")
-	c.nodes[1].discardCommands("DBSIZE")
+	stalltest.Run(t, func(t testing.TB) {
+		c := startProxy(t, withShortTimeout)
+		client := c.connectClient("INCR bar", "DBSIZE", "INCR foo")
+		c.nodes[0].expectCommands("INCR bar")
+		client.expectReplies("-UNCERTAIN", "-TRYAGAIN no node answered", "-TRYAGAIN timeout before")
+		c.nodes[1].discardCommands("DBSIZE")
+	})
 }
 
 func TestAnswerToAnEarlierWriteLetsNoWriteOvertakeAnAbandonedOne(t *testing.T) {
 	t.Parallel()
-	c := startProxy(t, withShortTimeout)
-	c.nodes[0].hasDeadlines.Store(true)
-	client := c.connectClient("SET bar first")
-	c.nodes[0].expectCommands("SET bar first")
-	time.Sleep(withShortTimeout.AnswerTimeout / 2)
-	client.sendCommands("SET bar active")
-	require.NoError(t, c.nodes[0].expectCommands("SET bar active").connection.Close())
-	client.expectReplies("-UNCERTAIN")
-	client.sendCommands("SET bar frozen")
-	client.expectReplies("-UNCERTAIN", "-TRYAGAIN the write could overtake")
+	stalltest.Run(t, func(t testing.TB) {
+		c := startProxy(t, withShortTimeout)
+		c.nodes[0].hasDeadlines.Store(true)
+		client := c.connectClient("SET bar first")
+		c.nodes[0].expectCommands("SET bar first")
+		time.Sleep(withShortTimeout.AnswerTimeout / 2)
+		client.sendCommands("SET bar active")
+		require.NoError(t, c.nodes[0].expectCommands("SET bar active").connection.Close())
+		client.expectReplies("-UNCERTAIN")
+		client.sendCommands("SET bar frozen")
+		client.expectReplies("-UNCERTAIN", "-TRYAGAIN the write could overtake")
+	})
 }
 
 // A node runs every watched transaction as a write.
@@ -184,14 +195,16 @@ func TestWatchedReadTransactionHasADeadline(t *testing.T) {
 
 func TestLinkWaitsForABulkWriteWhileItsNodeIsHealthy(t *testing.T) {
 	t.Parallel()
-	c := startProxy(t, withShortTimeout)
-	c.nodes[0].hasDeadlines.Store(true)
-	client := c.connectBulkUser("SET bar 1", "SET bar 2")
-	last := c.nodes[0].expectCommands("SET bar 1", "SET bar 2")
-	last.sendReplies("+OK")
-	time.Sleep(withShortTimeout.AnswerTimeout * 5 / 4)
-	last.sendReplies("+OK")
-	client.expectReplies("+OK", "+OK")
+	stalltest.Run(t, func(t testing.TB) {
+		c := startProxy(t, withShortTimeout)
+		c.nodes[0].hasDeadlines.Store(true)
+		client := c.connectBulkUser("SET bar 1", "SET bar 2")
+		last := c.nodes[0].expectCommands("SET bar 1", "SET bar 2")
+		last.sendReplies("+OK")
+		time.Sleep(withShortTimeout.AnswerTimeout * 5 / 4)
+		last.sendReplies("+OK")
+		client.expectReplies("+OK", "+OK")
+	})
 }
 
 func TestLongWaitForAReadCountsTowardTheTimeoutOfALaterWrite(t *testing.T) {
@@ -199,15 +212,17 @@ func TestLongWaitForAReadCountsTowardTheTimeoutOfALaterWrite(t *testing.T) {
 	for read, nodeIndex := range map[string]int{"EXISTS bar": 0, "DBSIZE": 1} {
 		t.Run(read, func(t *testing.T) {
 			t.Parallel()
-			c := startProxy(t, withShortTimeout)
-			client := c.connectClient(read, "SET bar 1")
-			received := c.nodes[nodeIndex].expectCommands(read)
-			time.Sleep(withShortTimeout.AnswerTimeout * 3 / 4)
-			received.sendReplies(":0")
-			client.expectReplies(":0", "-TRYAGAIN timeout before")
-			client.sendCommands("SET bar 2")
-			c.nodes[0].expectCommands("SET bar 2").sendReplies("+OK")
-			client.expectReplies("+OK")
+			stalltest.Run(t, func(t testing.TB) {
+				c := startProxy(t, withShortTimeout)
+				client := c.connectClient(read, "SET bar 1")
+				received := c.nodes[nodeIndex].expectCommands(read)
+				time.Sleep(withShortTimeout.AnswerTimeout * 3 / 4)
+				received.sendReplies(":0")
+				client.expectReplies(":0", "-TRYAGAIN timeout before")
+				client.sendCommands("SET bar 2")
+				c.nodes[0].expectCommands("SET bar 2").sendReplies("+OK")
+				client.expectReplies("+OK")
+			})
 		})
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/testing/knownissue"
+	"github.com/leasekv/leasekv/internal/testing/stalltest"
 )
 
 // serveCommands makes every node answer with the results of getReply until the test ends.
@@ -136,18 +137,20 @@ func TestLargeReadsBetweenWritesOfTheirSlotSucceed(t *testing.T) {
 
 func TestReadsBehindASlowTransferOfLargeRepliesWaitForIt(t *testing.T) {
 	t.Parallel()
-	c := startProxy(t, newOptions(withShortTimeout.AnswerTimeout, withShortTimeout.AnswerTimeout))
-	const readCount = 20
-	commands := append(slices.Repeat([]string{"GET bar"}, readCount), "GET b")
-	client := c.connectClient(commands...)
-	slow := c.nodes[0].expectCommands(commands...)
-	forwardedAt := time.Now()
-	for _, text := range commands {
-		_, err := slow.connection.Write(encodeLargeReply(text))
-		require.NoError(t, err)
-		time.Sleep(withShortTimeout.AnswerTimeout / (readCount - 3))
-	}
-	c.expectNoCommand()
-	client.expectReplies(append(slices.Repeat([]string{"$100000 GET bar "}, readCount), "$100000 GET b ")...)
-	assert.Less(knownissue.ExpectFailure(t, "proxy-large-reads-exceed-answer-timeout"), time.Since(forwardedAt), withShortTimeout.AnswerTimeout)
+	stalltest.Run(t, func(t testing.TB) {
+		c := startProxy(t, newOptions(withShortTimeout.AnswerTimeout, withShortTimeout.AnswerTimeout))
+		const readCount = 20
+		commands := append(slices.Repeat([]string{"GET bar"}, readCount), "GET b")
+		client := c.connectClient(commands...)
+		slow := c.nodes[0].expectCommands(commands...)
+		forwardedAt := time.Now()
+		for _, text := range commands {
+			_, err := slow.connection.Write(encodeLargeReply(text))
+			require.NoError(t, err)
+			time.Sleep(withShortTimeout.AnswerTimeout / (readCount - 3))
+		}
+		c.expectNoCommand()
+		client.expectReplies(append(slices.Repeat([]string{"$100000 GET bar "}, readCount), "$100000 GET b ")...)
+		assert.Less(knownissue.ExpectFailure(t, "proxy-large-reads-exceed-answer-timeout"), time.Since(forwardedAt), withShortTimeout.AnswerTimeout)
+	})
 }

@@ -43,7 +43,7 @@ func encodeLines(lines ...string) []byte { return []byte(strings.Join(lines, "\r
 
 // fakeNode answers the handshake, HELLO, CLIENT CLOCK, the query CLIENT PRIORITY, CLIENT DEADLINE and CLUSTER ROUTES itself.
 type fakeNode struct {
-	t        *testing.T
+	t        testing.TB
 	listener net.Listener
 	commands chan receivedCommand
 	routes   atomic.Pointer[string]
@@ -178,14 +178,14 @@ func (n *fakeNode) waitForRejectedProbe() {
 // testCluster has the nodes 0 and 1 in site a, each with a copy of everything, and the node 2 in site b.
 // The primary of the key bar is node 0, and that of foo is node 1.
 type testCluster struct {
-	t       *testing.T
+	t       testing.TB
 	nodes   []*fakeNode
 	proxy   *Proxy
 	address string
 	stop    context.CancelFunc
 }
 
-func startProxy(t *testing.T, options Options) *testCluster {
+func startProxy(t testing.TB, options Options) *testCluster {
 	listen := func() net.Listener {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
@@ -209,6 +209,7 @@ func startProxy(t *testing.T, options Options) *testCluster {
 	}
 	var err error
 	options.Site, options.FallbackSites, options.FallbackDelay, options.ProbeTimeout = "a", []string{"b"}, testTimeout, testTimeout
+	options.DialTimeout, options.SilenceMargin = testTimeout, testTimeout
 	options.Cluster, err = topology.NewCluster(2, 2, []topology.Site{{Name: "a", Region: "a"}, {Name: "b", Region: "b", IsVoter: true}}, members)
 	require.NoError(t, err)
 	c.proxy, err = New(options)
@@ -255,7 +256,7 @@ func (c *testCluster) expectNoCommand() {
 }
 
 type testClient struct {
-	t          *testing.T
+	t          testing.TB
 	connection net.Conn
 	reader     *protocol.Reader
 }

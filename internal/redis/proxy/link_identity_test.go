@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/testing/stalltest"
 )
 
 // A link stays in session.links after its requests have timed out, so it can outlast an AUTH.
@@ -38,18 +40,20 @@ func TestChangeOfIdentityKeepsTheOrderOfWrites(t *testing.T) {
 
 func TestWriteOnReplacedLinkIsPastItsDeadline(t *testing.T) {
 	t.Parallel()
-	c := startProxy(t, withShortTimeout)
-	c.nodes[0].hasDeadlines.Store(true)
-	client := c.connectClient("SET bar 0", "SET bar 1")
-	expired := c.nodes[0].expectCommands("SET bar 0", "SET bar 1")
-	time.Sleep(withShortTimeout.AnswerTimeout / 2)
-	expired.sendReplies("+OK") // This progress keeps the link open beyond the timeout of the second write.
-	client.expectReplies("+OK", "-UNCERTAIN")
-	require.Less(t, expired.deadline, time.Now())
-	client.sendCommands("HELLO 3", "SET bar 2")
-	next := c.nodes[0].expectCommands("SET bar 2")
-	require.NotSame(t, expired.connection, next.connection)
-	next.sendReplies("+OK")
-	client.expectReplies("*0", "+OK")
-	expired.sendReplies("-TRYAGAIN the deadline has passed")
+	stalltest.Run(t, func(t testing.TB) {
+		c := startProxy(t, withShortTimeout)
+		c.nodes[0].hasDeadlines.Store(true)
+		client := c.connectClient("SET bar 0", "SET bar 1")
+		expired := c.nodes[0].expectCommands("SET bar 0", "SET bar 1")
+		time.Sleep(withShortTimeout.AnswerTimeout / 2)
+		expired.sendReplies("+OK") // This progress keeps the link open beyond the timeout of the second write.
+		client.expectReplies("+OK", "-UNCERTAIN")
+		require.Less(t, expired.deadline, time.Now())
+		client.sendCommands("HELLO 3", "SET bar 2")
+		next := c.nodes[0].expectCommands("SET bar 2")
+		require.NotSame(t, expired.connection, next.connection)
+		next.sendReplies("+OK")
+		client.expectReplies("*0", "+OK")
+		expired.sendReplies("-TRYAGAIN the deadline has passed")
+	})
 }

@@ -119,7 +119,7 @@ func (p *linkPool) removeIfIdle(l *link) (isRemoved bool) {
 
 // dialInTurn fails with errSuperseded if an idle link appears before l may dial.
 func (l *link) dialInTurn(ctx context.Context, router *routing.Router) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, router.GetDialTimeout())
 	defer cancel()
 	p := l.pool
 	if router.IsInHomeSite(l.node) { // The round trips to another site would make the limit too low.

@@ -27,7 +27,6 @@ const (
 	// maxTotalMemory is the size in bytes of all unanswered commands and unsent replies above which each session is
 	// limited to minSessionMemory.
 	maxTotalMemory = 512 << 20
-	dialTimeout    = 2 * time.Second
 )
 
 // Options configures a Proxy. A duration of zero selects its default.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/redis/routing"
+	"github.com/leasekv/leasekv/internal/testing/stalltest"
 )
 
 func TestLateReadsAreAnsweredTogetherByTheOtherCopy(t *testing.T) {
@@ -83,10 +84,12 @@ func (c *testCluster) waitUntilSelected(nodeIndex int) {
 }
 
 func TestSilentNodesCauseTimeouts(t *testing.T) {
-	c := startProxy(t, newOptions(time.Second, time.Second))
-	client := c.connectClient("INCR bar", "GET bar")
-	c.nodes[0].expectCommands("INCR bar", "GET bar")
-	client.expectReplies("-UNCERTAIN", "-TRYAGAIN")
+	stalltest.Run(t, func(t testing.TB) {
+		c := startProxy(t, newOptions(time.Second, time.Second))
+		client := c.connectClient("INCR bar", "GET bar")
+		c.nodes[0].expectCommands("INCR bar", "GET bar")
+		client.expectReplies("-UNCERTAIN", "-TRYAGAIN")
+	})
 }
 
 func TestUnsentWritesGoToTheNextNodeInOrder(t *testing.T) {

@@ -71,9 +71,9 @@ func (c *connection) closeSocket() {
 
 // dialNode returns a connection whose socket is a loopSocket, unless poller is nil.
 func (r *Router) dialNode(ctx context.Context, key poolKey, poller *eventloop.Poller) (*connection, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout+protocol.AnswerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, r.options.DialTimeout+protocol.AnswerTimeout)
 	defer cancel()
-	socket, err := tcpdial.NewDialer(dialTimeout).DialContext(ctx, "tcp", key.node.address)
+	socket, err := tcpdial.NewDialer(r.options.DialTimeout).DialContext(ctx, "tcp", key.node.address)
 	if err != nil {
 		return nil, err
 	}

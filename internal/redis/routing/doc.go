@@ -23,9 +23,8 @@ var (
 )
 
 const (
-	dialTimeout = 2 * time.Second
-	// silenceMargin is how long a reply may take beyond its node's timeout, before its connection is closed.
-	silenceMargin = protocol.AnswerTimeout / 4
+	defaultDialTimeout   = 2 * time.Second
+	defaultSilenceMargin = protocol.AnswerTimeout / 4
 )
 
 // instant is a monotonic local time. Unlike time.Time, it fits in an atomic integer.

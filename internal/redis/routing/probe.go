@@ -115,7 +115,7 @@ func (p *nodeProbe) queryRoutes(r *Router, n *Node) (routes slotmap.Routes, roun
 		p.stopClosing = context.AfterFunc(r.ctx, p.connection.closeSocket)
 	}
 	c, sentAt := p.connection, time.Now()
-	_ = c.SetDeadline(sentAt.Add(protocol.AnswerTimeout + silenceMargin)) // If it fails, so does the write.
+	_ = c.SetDeadline(sentAt.Add(protocol.AnswerTimeout + r.options.SilenceMargin)) // If it fails, so does the write.
 	var commands []byte
 	if c.hasClock {
 		commands = protocol.AppendCommand(commands, "CLIENT", "CLOCK")

@@ -217,7 +217,7 @@ func (p *readPool) removeUnusedLinks(now instant) {
 	p.waitingAttempts = slices.DeleteFunc(p.waitingAttempts, func(a readAttempt) bool { return !a.isNeeded() })
 	for l := range p.links {
 		isSurplus := len(p.idleLinks) > minReadLinkCount || now-p.lastUsedAt > poolIdleTimeout
-		if silence := now - l.progressAt; len(l.attempts) > 0 && silence > protocol.AnswerTimeout+silenceMargin || isSurplus && silence > readLinkIdleTimeout {
+		if silence := now - l.progressAt; len(l.attempts) > 0 && silence > protocol.AnswerTimeout+p.reader.router.options.SilenceMargin || isSurplus && silence > readLinkIdleTimeout {
 			p.removeLink(l, fmt.Errorf("no reply for %v", silence.Round(time.Millisecond)), now)
 		}
 	}

@@ -43,6 +43,10 @@ type Options struct {
 	FallbackDelay time.Duration
 	// ProbeTimeout, beyond two round trips, marks a node as down. The default is 250 ms.
 	ProbeTimeout time.Duration
+	// DialTimeout limits a TCP handshake. The default is 2 s.
+	DialTimeout time.Duration
+	// SilenceMargin is how long a reply may take beyond its node's timeout, before its connection is closed. The default is 1 s.
+	SilenceMargin time.Duration
 	// Logger, if not nil, gets each change of a node's health.
 	Logger *slog.Logger
 }
@@ -83,6 +87,7 @@ func newRouter(options Options, usesUnmeasuredSites bool) (*Router, error) {
 		options.SiteCount = 1 + len(options.FallbackSites)
 	}
 	options.FallbackDelay, options.ProbeTimeout = cmp.Or(options.FallbackDelay, defaultFallbackDelay), cmp.Or(options.ProbeTimeout, defaultProbeTimeout)
+	options.DialTimeout, options.SilenceMargin = cmp.Or(options.DialTimeout, defaultDialTimeout), cmp.Or(options.SilenceMargin, defaultSilenceMargin)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	r := &Router{options: options, usesUnmeasuredSites: usesUnmeasuredSites, hasRoutes: make(chan struct{}), hasSurvey: make(chan struct{}), sitesByName: make(map[string]*site)}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
@@ -93,6 +98,9 @@ func newRouter(options Options, usesUnmeasuredSites bool) (*Router, error) {
 	r.goroutines.Go(r.repeatSurveys)
 	return r, nil
 }
+
+// GetDialTimeout returns Options.DialTimeout, or its default.
+func (r *Router) GetDialTimeout() time.Duration { return r.options.DialTimeout }
 
 // StartRouter returns a Router at once, even if no node is running. It needs options.Cluster and options.Site.
 func StartRouter(options Options) (*Router, error) {

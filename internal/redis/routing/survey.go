@@ -200,7 +200,7 @@ func (s *site) recordRoundTrip(roundTrip time.Duration) {
 // rankSites requires the mutex.
 func (r *Router) rankSites() {
 	known := slices.SortedFunc(maps.Values(r.sitesByName), func(left, right *site) int {
-		return cmp.Or(cmp.Compare(cmp.Or(left.getRoundTrip(), dialTimeout), cmp.Or(right.getRoundTrip(), dialTimeout)), cmp.Compare(left.name, right.name))
+		return cmp.Or(cmp.Compare(cmp.Or(left.getRoundTrip(), defaultDialTimeout), cmp.Or(right.getRoundTrip(), defaultDialTimeout)), cmp.Compare(left.name, right.name))
 	})
 	sites := slices.DeleteFunc(slices.Clone(known), func(s *site) bool { return s.getRoundTrip() == 0 && !r.usesUnmeasuredSites })
 	if len(sites) == 0 {

@@ -171,7 +171,7 @@ func (w *Writer) maintainLinks() {
 
 func (w *Writer) checkLink(l *writeLink, now instant) {
 	switch silence := now - l.progressAt; {
-	case len(l.inFlight) > 0 && silence > w.options.AttemptLifetime+silenceMargin, l.getLoad() == 0 && !l.isReserved && silence > writeLinkIdleTimeout:
+	case len(l.inFlight) > 0 && silence > w.options.AttemptLifetime+w.router.options.SilenceMargin, l.getLoad() == 0 && !l.isReserved && silence > writeLinkIdleTimeout:
 		w.removeLink(l, fmt.Errorf("no reply for %v", silence.Round(time.Millisecond)))
 	case l.node.downMask.Load() != 0:
 		// Only the attempts that cost nothing to abandon leave. The node may still answer the others.

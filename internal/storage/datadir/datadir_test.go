@@ -48,7 +48,7 @@ func TestOpenRefusesUnusableDirectory(t *testing.T) {
 	require.ErrorContains(t, err, `node "tokyo-1" (ID 1), not to node "paris-1" (ID 1)`)
 
 	for content, expected := range map[string]string{
-		`{"format_version": 6, "node_id": "x"}`: "version is 6, but this program supports at most 5",
+		`{"format_version": 7, "node_id": "x"}`: "version is 7, but this program supports at most 6",
 		`{"format_version": 1, "node`:           "corrupt",
 		`{}`:                                    "corrupt",
 	} {

@@ -60,9 +60,13 @@ func fillIndex(t *testing.T, client *redis.Client) {
 		for index := range batchKeyCount {
 			arguments = append(arguments, fmt.Sprintf("{%d}%d", batchIndex, index), 1)
 		}
-		if err = client.MSet(t.Context(), arguments...).Err(); redis.HasErrorPrefix(err, "TRYAGAIN") || redis.HasErrorPrefix(err, "UNCERTAIN") {
-			err = nil // The machine is busy.
-		}
+		waitUntil(t, func() error { // Only a batch that took effect counts toward the limit.
+			err = client.MSet(t.Context(), arguments...).Err()
+			if redis.HasErrorPrefix(err, "TRYAGAIN") || redis.HasErrorPrefix(err, "UNCERTAIN") {
+				return err
+			}
+			return nil
+		})
 	}
 	require.ErrorContains(t, err, "OOM the command would add data, but node a-0 is out of index memory")
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/base/keyvalue"
@@ -92,9 +93,16 @@ func TestChangesOfCompressedValuesSurviveRangeMove(t *testing.T) {
 	startChanges(t, cluster, "--cursor-file", cursorPath).stopProcess()
 	const changedKeyCount = 32
 	client := connectToNode(t, cluster, "a-0")
+	maxRepeatCounts := map[[2]string]int{} // Only an attempt with an unknown outcome may add a change.
 	for _, value := range values[:2] {
 		for _, key := range keys[:changedKeyCount] {
-			require.NoError(t, client.Set(ctx, key, value, 0).Err())
+			waitUntil(t, func() error {
+				err := client.Set(ctx, key, value, 0).Err()
+				if err != nil && !redis.HasErrorPrefix(err, "TRYAGAIN") && !redis.HasErrorPrefix(err, "CLUSTERDOWN") {
+					maxRepeatCounts[[2]string{key, value}]++
+				}
+				return err
+			})
 		}
 	}
 	runDataCommand(t, cluster, "node", "drain", "a-1")
@@ -102,11 +110,17 @@ func TestChangesOfCompressedValuesSurviveRangeMove(t *testing.T) {
 	waitUntil(t, func() error { return cluster.WaitUntilReady(ctx) })
 
 	changes, valuesByKey := startChanges(t, cluster, "--cursor-file", cursorPath), map[string][]string{}
-	for range 2 * changedKeyCount {
+	for changeCount := 0; changeCount < 2*changedKeyCount; {
 		require.True(t, changes.lines.Scan(), "the output has ended")
 		var change struct{ Key, Value string }
 		require.NoError(t, json.Unmarshal(changes.lines.Bytes(), &change))
-		valuesByKey[change.Key] = append(valuesByKey[change.Key], change.Value)
+		earlier, write := valuesByKey[change.Key], [2]string{change.Key, change.Value}
+		if len(earlier) > 0 && earlier[len(earlier)-1] == change.Value && maxRepeatCounts[write] > 0 {
+			maxRepeatCounts[write]--
+			continue
+		}
+		valuesByKey[change.Key] = append(earlier, change.Value)
+		changeCount++
 	}
 	changes.stopProcess()
 	for _, key := range keys[:changedKeyCount] {

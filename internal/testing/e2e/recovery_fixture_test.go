@@ -177,8 +177,13 @@ func (c *recoveryCluster) requireClusterDown(name string) {
 		replies, _ := c.runPipeline(name, "GET", "card:")
 		return checkClusterDown(replies)
 	})
-	replies, _ := c.runPipeline(name, "SET", "card:", "refused")
-	require.NoError(c.t, checkClusterDown(replies), name)
+	waitUntil(c.t, func() error { // A write that is forwarded to a stalled node gets UNCERTAIN.
+		replies, _ := c.runPipeline(name, "SET", "card:", "refused")
+		for _, reply := range replies {
+			require.Error(c.t, reply.Err(), "%v at %s", reply, name)
+		}
+		return checkClusterDown(replies)
+	})
 }
 
 func checkClusterDown(replies []redis.Cmder) error {

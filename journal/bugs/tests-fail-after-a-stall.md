@@ -1,0 +1,20 @@
+# Thirteen tests failed whenever a process stalled for seconds
+
+**Found by** CI, which failed twice on them. An independent test of `ef148fdb` then reproduced each with SIGSTOP. In every case the product had answered correctly.
+
+| Tests | Cause | Fix |
+|---|---|---|
+| `TestRecoveryFromConflictingHistories`, `TestRecoveryWithoutDestroyedVoters` | A write that is forwarded to a stalled node gets `UNCERTAIN`, not `CLUSTERDOWN` | Repeat until `CLUSTERDOWN`, and fail at once on a success |
+| `TestChangesOfCompressedValuesSurviveRangeMove` | Each `SET` had to succeed at its first attempt | Repeat it. Each attempt with an unknown outcome excuses one repeated change |
+| `TestFullIndexRefusesNoOverwrite` | Refused batches counted toward the limit of batches | Count each batch once |
+| Five tests of the proxy's timeouts, and `TestRunAvoidsFailedNode` | They sleep for a part of a real timeout, and expect that the rest remains | `stalltest.Run`, also for the proxy's other tests with a short timeout |
+| `TestOneFailureAnswersAllDeferredReads`, `TestLargeReadsBetweenWritesOfTheirSlotSucceed` | The timeouts of a dial and of a silent link were constants | They are options of the router, which the fixture sets to a minute |
+| `TestTCPCrossesMTUBlackHole` | One case had a handshake timeout above that of unacknowledged bytes, unlike production | Both cases have the short one |
+
+`stalltest.Run` measures how late a goroutine of the process runs. It repeats a failed scenario only if those delays added up to 100 ms before the failure, and at most four times.
+Every assertion is unchanged. Virtual time would be better, but the proxy's event loops need real sockets, which `testing/synctest` cannot wait for.
+
+## A bug that the last test revealed
+
+Both ends of a peer connection have the same handshake timeout. If the acceptor's ended first, the dialler saw `EOF`, and tried again with full segments, so an MTU black hole delayed the connection by up to 12 s more.
+Any handshake that fails after half of the timeout now selects small segments. `TestAcceptorsHandshakeTimeoutRevealsMTUBlackHole` never connected before.
