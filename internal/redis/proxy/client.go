@@ -136,6 +136,7 @@ func (s *session) handleReset([][]byte) error {
 	s.endWatch()
 	s.waitUntil(func() bool { return len(s.calls.elements) == 0 })
 	hadCredentials := s.identity.UserName != ""
+	s.arrivals.SetClientDeadline(false)
 	if s.clientState = (clientState{libraryName: s.libraryName}); hadCredentials {
 		s.updateReadDeadline()
 	}

@@ -22,6 +22,7 @@ func (s *session) handleClientDeadline(arguments [][]byte) error {
 		return err
 	}
 	s.clientDeadline = deadline
+	s.arrivals.SetClientDeadline(deadline != 0)
 	reply := command.AppendInteger(command.AppendArrayHeader(nil, 2), time.Since(s.proxy.startedAt).Milliseconds())
 	s.answerLocally(command.AppendInteger(reply, 1))
 	return nil

@@ -89,6 +89,8 @@ type ArrivalTracker struct {
 	isWaiting     bool
 	roundTrip     time.Duration
 	backlog       clientBacklog
+	// hasClientDeadline keeps backlog from affecting the samples. The reader changes it under the mutex.
+	hasClientDeadline bool
 }
 
 // TrackSocket returns the tracker of a TCP connection that has just been accepted. The caller must call StopTracking.
@@ -116,6 +118,20 @@ func (t *ArrivalTracker) GetArrivalTime() time.Time { return t.current.time } //
 func (t *ArrivalTracker) RecordWrite() time.Time {
 	t.hasReadWrite.Store(true)
 	return t.GetArrivalTime()
+}
+
+// SetClientDeadline records whether the client states the deadlines of its writes. Those cover any wait in the client, so the
+// arrival times then omit it. A multiplexer that keeps its socket full would otherwise have all its new writes refused as old.
+func (t *ArrivalTracker) SetClientDeadline(hasClientDeadline bool) {
+	if hasClientDeadline != t.hasClientDeadline {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.hasClientDeadline = hasClientDeadline
+	}
+}
+
+func (t *ArrivalTracker) mayHaveBacklog(now time.Time) bool {
+	return !t.hasClientDeadline && t.backlog.mayExist(now)
 }
 
 // GetSilenceStart returns the time since which the client has awaited a reply, if all earlier commands are answered.
@@ -176,7 +192,7 @@ func (t *ArrivalTracker) endWait(now time.Time) {
 // addSample does nothing while the client may have a backlog, whose bytes keep the time of those before them.
 func (t *ArrivalTracker) addSample(offset uint64, sampledAt time.Time) {
 	count := len(t.later)
-	if t.backlog.mayExist(sampledAt) || count > 0 && sampledAt.Before(t.later[count-1].time) {
+	if t.mayHaveBacklog(sampledAt) || count > 0 && sampledAt.Before(t.later[count-1].time) {
 		return
 	}
 	for count > 0 && t.later[count-1].offset >= offset {
@@ -189,7 +205,7 @@ func (t *ArrivalTracker) addSample(offset uint64, sampledAt time.Time) {
 func (t *ArrivalTracker) sampleSocket(now time.Time, isProcessLate bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.isWaiting && !isProcessLate && !t.backlog.mayExist(now) {
+	if t.isWaiting && !isProcessLate && !t.mayHaveBacklog(now) {
 		return
 	}
 	state := readSocketState(t.socket)
@@ -205,7 +221,7 @@ func (t *ArrivalTracker) sampleSocket(now time.Time, isProcessLate bool) {
 		t.backlog = clientBacklog{}
 	case state.hasOpenWindow:
 		t.backlog.recordOpenWindow(offset, now, t.roundTrip)
-	case hasReadWrite || now.Sub(t.readStartedAt) >= sampleInterval:
+	case hasReadWrite || t.hasClientDeadline || now.Sub(t.readStartedAt) >= sampleInterval:
 		t.backlog.recordFullSocket(now)
 	default: // A multiplexer's reads can keep the socket full for any time.
 		offset += maxSendBufferSize

@@ -75,6 +75,11 @@ func TestArrivalTimeOfASocketThatIsAlwaysFull(t *testing.T) {
 		"writes":                         {func(tracker *ArrivalTracker) { tracker.RecordWrite() }, time.Hour, false},
 		"late writes":                    {func(tracker *ArrivalTracker) { tracker.RecordWrite(); tracker.RecordExpiry() }, 0, false},
 		"late writes beyond the timeout": {func(tracker *ArrivalTracker) { tracker.RecordWrite(); tracker.RecordExpiry() }, time.Hour, true},
+		"late writes with deadlines": {func(tracker *ArrivalTracker) {
+			tracker.SetClientDeadline(true)
+			tracker.RecordWrite()
+			tracker.RecordExpiry()
+		}, 0, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -88,8 +88,10 @@ func (p *pipeline) waitForCapacity() (hasWaited bool) {
 	return p.isBusy.Load() && p.waitUntil(p.hasCapacity)
 }
 
+// isSendingBatches is false for a client that states deadlines. It multiplexes callers, whose requests also arrive at once
+// after a stall. A lower priority would make them fail, and their resends would look like the next batch.
 func (p *pipeline) isSendingBatches() bool {
-	return p.batches.isActive() || p.memorySize >= minBatchSize
+	return !p.hasClientDeadline && (p.batches.isActive() || p.memorySize >= minBatchSize)
 }
 
 // getPriority returns the priority of the next request to slot.

@@ -273,3 +273,19 @@ func TestBulkWriteOutlastsTheAnswerTimeout(t *testing.T) {
 	bulk.expectReplies("+OK")
 	require.Equal(t, []time.Duration{bulkExtraTimeout, 0}, []time.Duration{held[0].request.ExtraTimeout, held[1].request.ExtraTimeout})
 }
+
+// After a stall, the requests of a multiplexer arrive at once, like a batch.
+func TestConnectionThatStatesDeadlinesIsNoBatchSender(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	site.update(func() { site.isHolding, site.isQueueing = true, true })
+	client, largeWrite := site.dialServer(t, 0), "SET filler "+strings.Repeat("v", minBatchSize/2)
+	client.sendCommands("CLIENT DEADLINE 7200000", largeWrite, largeWrite)
+	writes := site.takeRequests(t, 2)
+	defer site.completeRequests(writes...)
+	require.Equal(t, command.PipelinedPriority, writes[1].request.Priority)
+
+	client.sendCommands(formatCommands("SET %d 1", 10*minBatchCount)...)
+	writes = site.takeRequests(t, 10*minBatchCount)
+	site.completeRequests(writes...)
+	require.False(t, slices.ContainsFunc(writes, func(write submission) bool { return write.request.Priority.IsBulk() }))
+}

@@ -33,13 +33,18 @@ func (c *connection) handleClientDeadline(arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	c.pipeline.clientDeadline = clock.Instant(deadline)
+	c.setClientDeadline(clock.Instant(deadline))
 	now := c.server.backend.ReadElapsedTime()
 	c.pipeline.firstDeadlineSample.CompareAndSwap(0, int64(now))
 	c.appendArrayHeader(2)
 	c.output = command.AppendInteger(c.output, time.Duration(now).Milliseconds())
 	c.appendInteger(1)
 	return nil
+}
+
+func (c *connection) setClientDeadline(deadline clock.Instant) {
+	c.pipeline.clientDeadline = deadline
+	c.socket.arrivals.SetClientDeadline(deadline != 0)
 }
 
 // commandDeadline is fixed when a command is read. Neither a wait nor a resubmission changes it.

@@ -75,6 +75,7 @@ type pipeline struct {
 	delayedWriteCount          int
 	memoryTimer                *time.Timer
 	batches                    batchDetector
+	hasClientDeadline          bool // At the last request.
 	// bulkRequestCounts has the submitted requests of BulkPriority, which later writes to their slots must not overtake.
 	bulkRequestCounts map[topology.Slot]int
 	// isBulkMode changes only while no request is unfinished, and only in the connection's goroutine.
@@ -149,6 +150,7 @@ func (p *pipeline) enqueueRequests(pending *pendingReply, requests []*command.Re
 	if mayResend {
 		p.resends.addReply(pending, !requests[0].IsReadOnly)
 	}
+	p.hasClientDeadline = p.clientDeadline != 0
 	p.batches.addRequests(len(requests), pending.receivedAt)
 	p.appendPending(pending)
 	if isLate {

@@ -169,7 +169,7 @@ func (c *connection) resetSession() {
 func (c *connection) handleReset([][]byte) error {
 	c.resetSession()
 	c.resetAccess()
-	c.pipeline.clientDeadline = 0
+	c.setClientDeadline(0)
 	c.pipeline.clockBound.Store(0)
 	c.output = command.AppendStatus(c.output, "RESET")
 	return nil
