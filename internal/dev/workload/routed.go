@@ -73,9 +73,9 @@ func (s *routedSite) sendRequest(r request, expectedValue []byte) {
 	}
 	write := &routedWrite{generator: g, request: r, payload: payloadPool.Get().(*[]byte)}
 	if r.command != setCommand && !g.options.OmitsOnce {
-		write.resendRule = routing.ResendOnce
+		write.resendRule = routing.ResendRecorded // Each ID key is new, and the workload deletes none.
 	}
-	*write.payload = g.appendCommand((*write.payload)[:0], r, expectedValue, write.resendRule == routing.ResendOnce)
+	*write.payload = g.appendCommand((*write.payload)[:0], r, expectedValue, write.resendRule == routing.ResendRecorded)
 	write.Write = routing.Write{Identity: s.identity, Slot: slot, Deadline: g.origin.Add(r.sentTime + routedWriteTimeout), Operation: write}
 	s.writer.StartWrite(&write.Write)
 }

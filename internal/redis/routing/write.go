@@ -23,11 +23,17 @@ type ResendRule uint8
 const (
 	// ResendNever ends the write with ErrUncertain.
 	ResendNever ResendRule = iota
-	// ResendOnce is for commands under ONCE whose ID keys outlast Write.Deadline. At most one attempt takes effect.
+	// ResendOnce is for commands under ONCE whose ID keys outlast Write.Deadline. At most one attempt takes effect. The write
+	// ends after the deadline of every attempt, because a later write may delete an ID key.
 	ResendOnce
 	// ResendIdempotent is for commands that may take effect several times. The write ends after the deadline of every attempt.
 	ResendIdempotent
+	// ResendRecorded is for a write whose whole outcome is in one record that nothing deletes early, as under CLIENT CALL.
+	// At most one attempt takes effect, and the record stops the others.
+	ResendRecorded
 )
+
+func (r ResendRule) isDeduplicated() bool { return r == ResendOnce || r == ResendRecorded }
 
 // Encoding describes the commands of an attempt: one command, or MULTI, other commands and EXEC.
 type Encoding struct {
@@ -171,11 +177,11 @@ func (write *Write) postponeRetry(now instant) {
 func (w *Writer) handleReply(a *writeAttempt, source *Node, reply []byte) {
 	write, outcome := a.write, protocol.ClassifyReply(reply)
 	write.attempt = nil
-	if a.ResendRule == ResendOnce && write.mayHaveRun && !outcome.IsTransient() {
-		// An error may come from before the ID key was read. It then says nothing of the earlier attempt.
+	if a.ResendRule.isDeduplicated() && write.mayHaveRun && !outcome.IsTransient() {
+		// An error may come from before the ID key or the record was read. It then says nothing of the earlier attempt.
 		if failure := findError(a.Encoding, reply); failure != nil {
 			reply, outcome = failure, protocol.Uncertain
-			if protocol.ClassifyReply(failure) != protocol.Uncertain {
+			if protocol.ClassifyReply(failure) != protocol.Uncertain || string(failure) == protocol.ReplyNotRetained {
 				a.ResendRule = ResendNever
 			}
 		}
@@ -197,17 +203,18 @@ func (w *Writer) handleReply(a *writeAttempt, source *Node, reply []byte) {
 		if write.state, write.retryAt, write.triedNodes = writeUnanswered, 0, write.triedNodes[:0]; isAccepted {
 			write.state = writeAnswered
 		}
-		if isAccepted && a.ResendRule == ResendOnce { // The ID key now stops the abandoned attempts.
+		if isAccepted && a.ResendRule == ResendRecorded {
 			write.abandonedUntil = 0
 		}
 	}
 	w.advanceWrite(write, readClock())
 }
 
-// findError returns reply if it is an error, or else the first error among the replies of a transaction, or nil.
+// findError returns reply if it is an error, or else the first error among the replies of a transaction, or nil. A
+// deduplication record covers the failed commands too.
 func findError(encoding Encoding, reply []byte) []byte {
 	candidates := [][]byte{reply}
-	if encoding.CommandCount > 1 && protocol.Kind(reply[0]) == protocol.KindArray {
+	if encoding.CommandCount > 1 && encoding.ResendRule != ResendRecorded && protocol.Kind(reply[0]) == protocol.KindArray {
 		candidates = protocol.SplitArrayReply(reply)
 	}
 	if index := slices.IndexFunc(candidates, protocol.IsErrorReply); index >= 0 {

@@ -177,7 +177,7 @@ func (w *Writer) checkLink(l *writeLink, now instant) {
 		// Only the attempts that cost nothing to abandon leave. The node may still answer the others.
 		for _, a := range slices.Concat(l.inFlight, l.sorted, l.queue) {
 			write := a.write
-			if a.isAwaited() && (a.sentAt == 0 || a.ResendRule == ResendOnce) && write.stopCause == nil && write.Reservation == nil &&
+			if a.isAwaited() && (a.sentAt == 0 || a.ResendRule.isDeduplicated()) && write.stopCause == nil && write.Reservation == nil &&
 				l.node.isDownFor(write.Slot) && !w.router.selectNode(write.Slot, nil).isDownFor(write.Slot) {
 				write.abandonAttempt(l.node.describeFailure(errNodeDown))
 				write.triedNodes = write.triedNodes[:0]

@@ -54,13 +54,15 @@ func TestOutcomeOfAWrite(t *testing.T) {
 		// followsFirstDeadline is set if the first attempt could take effect until its deadline.
 		followsFirstDeadline bool
 	}{
-		"refusals are repeated":      {ResendNever, "-TRYAGAIN -CLUSTERDOWN -LOADING +OK", nil, false},
-		"an error is a reply":        {ResendNever, "-OOM", nil, false},
-		"lost reply":                 {ResendNever, "close", ErrUncertain, true},
-		"uncertain reply":            {ResendNever, "-TRYAGAIN -UNCERTAIN", ErrUncertain, false},
-		"ONCE is resent":             {ResendOnce, "close -UNCERTAIN -TRYAGAIN +OK", nil, false},
-		"ONCE is rejected too late":  {ResendOnce, "close -NOPERM", ErrUncertain, true},
-		"idempotent write is resent": {ResendIdempotent, "close +OK", nil, true},
+		"refusals are repeated":              {ResendNever, "-TRYAGAIN -CLUSTERDOWN -LOADING +OK", nil, false},
+		"an error is a reply":                {ResendNever, "-OOM", nil, false},
+		"lost reply":                         {ResendNever, "close", ErrUncertain, true},
+		"uncertain reply":                    {ResendNever, "-TRYAGAIN -UNCERTAIN", ErrUncertain, false},
+		"ONCE is resent":                     {ResendOnce, "close -UNCERTAIN -TRYAGAIN +OK", nil, true},
+		"ONCE is rejected too late":          {ResendOnce, "close -NOPERM", ErrUncertain, true},
+		"recorded call is resent":            {ResendRecorded, "close -UNCERTAIN -TRYAGAIN +OK", nil, false},
+		"recorded call is rejected too late": {ResendRecorded, "close -NOPERM", ErrUncertain, true},
+		"idempotent write is resent":         {ResendIdempotent, "close +OK", nil, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -130,7 +132,7 @@ func TestWriteThatWasNeverSentIsRefused(t *testing.T) {
 	require.ErrorIs(t, <-startWrite(writer, ResendNever, Write{}).done, ErrClosed)
 }
 
-func TestOnlyAWriteUnderOnceLeavesAPausedNode(t *testing.T) {
+func TestOnlyADeduplicatedWriteLeavesAPausedNode(t *testing.T) {
 	receivers := make(chan *routingtest.Node, 10)
 	var replyGate sync.RWMutex
 	cluster := routingtest.StartCluster(t, func(request routingtest.Request) string {
@@ -143,7 +145,7 @@ func TestOnlyAWriteUnderOnceLeavesAPausedNode(t *testing.T) {
 	}, "a-0", "a-1")
 	writer := startWriter(t, cluster, time.Hour)
 	replyGate.Lock()
-	plain, once := startWrite(writer, ResendNever, Write{}), startWrite(writer, ResendOnce, Write{})
+	plain, once := startWrite(writer, ResendNever, Write{}), startWrite(writer, ResendRecorded, Write{})
 	<-receivers
 	paused := <-receivers
 	paused.Pause.Lock()
