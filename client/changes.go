@@ -99,12 +99,18 @@ func (c *Client) FollowChanges(ctx context.Context, cursor Cursor, consumer Chan
 	var savedAt time.Time
 	return stream.Read(ctx, changestream.ReadOptions{Cursor: start, Match: consumer.Pattern}, changestream.Consumer{
 		AddChanges: func(changes []changestream.Change) error {
+			if err := c.checkStreamResidency(stream); err != nil {
+				return err
+			}
 			if converted := convertChanges(changes); len(converted) > 0 {
 				return consumer.HandleChanges(converted)
 			}
 			return nil
 		},
 		Checkpoint: func(position *changestream.Cursor) error {
+			if err := c.checkStreamResidency(stream); err != nil {
+				return err
+			}
 			if consumer.SaveCursor == nil || time.Since(savedAt) < cursorSaveInterval {
 				return nil
 			}
@@ -176,6 +182,5 @@ func (c *Client) connectChangeStream(ctx context.Context, keyspace string) (_ *c
 	if err != nil {
 		return nil, err
 	}
-	_, err = c.locateKeys([]string{stream.GetCoverage().Keyspace.Prefix}) // The changes would reach the home site.
-	return stream, err
+	return stream, c.checkStreamResidency(stream)
 }

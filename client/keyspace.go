@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 
+	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/routing"
 )
@@ -30,6 +31,12 @@ func (c *Client) locateCommands(commands ...Command) (topology.KeyspaceID, error
 		return 0, newRefusal(err)
 	}
 	return locator.Keyspace, nil
+}
+
+// checkStreamResidency returns an error unless the changes of stream may reach the home site now.
+func (c *Client) checkStreamResidency(stream *changestream.Client) error {
+	_, err := c.locateKeys([]string{stream.GetCoverage().Keyspace.Prefix})
+	return err
 }
 
 // assignKeyspace returns a command that has its kind and keys with its keyspace too.

@@ -8,7 +8,6 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
-	"github.com/leasekv/leasekv/internal/redis/residency"
 	"github.com/leasekv/leasekv/internal/redis/resp"
 	"github.com/leasekv/leasekv/internal/redis/routing"
 )
@@ -28,6 +27,9 @@ var handlers = map[string]func(s *session, arguments [][]byte) error{
 	"script":  (*session).handleScript,
 	"scan":    (*session).queryKeyspace,
 	"dbsize":  (*session).queryKeyspace,
+	"hotkeys": (*session).queryDiagnostics,
+	"slowlog": (*session).queryDiagnostics,
+	"command": (*session).handleCommand,
 	"info":    (*session).describeServer,
 	"config":  (*session).describeServer,
 	"cluster": func(*session, [][]byte) error { return command.Error("ERR This instance has cluster support disabled") },
@@ -116,28 +118,6 @@ func getSlot(keyspace topology.KeyspaceID, spec *command.Spec, arguments [][]byt
 	return routing.NewSlot(keyspace, topology.HashSlot(arguments[spec.FirstKey]))
 }
 
-// getKeylessSlot returns noSlot for a command that only the sites of keyspace may get.
-func getKeylessSlot(keyspace topology.KeyspaceID) routing.Slot {
-	return routing.NewSlot(keyspace, noSlot.GetHashSlot())
-}
-
-// locateCommand is getSlot. It refuses a command whose keys could otherwise reach a site outside their keyspace.
-func (s *session) locateCommand(spec *command.Spec, arguments [][]byte) (routing.Slot, error) {
-	locator := s.proxy.router.NewLocator()
-	if locator.Cluster != nil {
-		spec.LocateKeys(&locator, arguments)
-	}
-	return getSlot(locator.Keyspace, spec, arguments), s.proxy.router.CheckKeyspace(&locator)
-}
-
-// checkSameKeyspace returns an error if both slots have keys, of different keyspaces.
-func (s *session) checkSameKeyspace(first, second routing.Slot) error {
-	if !hasKeys(first) || !hasKeys(second) || first.GetKeyspace() == second.GetKeyspace() {
-		return nil
-	}
-	return residency.NewCrossKeyspaceError(s.proxy.router.NewLocator().Cluster, first.GetKeyspace(), second.GetKeyspace())
-}
-
 // forwardCommand sends a command that has no keys and no effect. convert, if not nil, changes a reply that is no error.
 func (s *session) forwardCommand(arguments [][]byte, convert func(reply []byte) []byte) *call {
 	added := s.addCall(1, func(replies [][]byte) []byte {
@@ -152,6 +132,7 @@ func (s *session) forwardCommand(arguments [][]byte, convert func(reply []byte) 
 
 // queryKeyspace runs a command on all slots after the connection's earlier commands, and before its later ones, as a node does.
 func (s *session) queryKeyspace(arguments [][]byte) error {
+	s.adoptKeyspaces()
 	keyspace, err := s.proxy.router.LocateScan(arguments)
 	if err != nil {
 		return err

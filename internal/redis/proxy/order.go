@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -19,9 +20,9 @@ import (
 // ordered requests on one link, whose node keeps their order. A request that fits neither waits until the slot has none.
 
 // noSlot is the slot of the commands without keys, which have no order.
-const noSlot routing.Slot = topology.SlotCount
+const noSlot = routing.KeylessSlot
 
-func hasKeys(slot routing.Slot) bool { return slot.GetHashSlot() != noSlot.GetHashSlot() }
+func hasKeys(slot routing.Slot) bool { return slot.GetHashSlot() < topology.SlotCount }
 
 // requestOverhead approximates the bytes of bookkeeping for one request.
 const requestOverhead = 512
@@ -75,6 +76,9 @@ type ordering struct {
 	bulkWindow     bulkWindow
 	bulkQueues     bulkQueues
 	lastKeyRequest request // Until its reply is sent.
+	// keyspaceVersion is that under which all unanswered requests were located.
+	keyspaceVersion  routing.KeyspaceVersion
+	hasAwaitedRoutes bool
 }
 
 type uncertainCall struct {
@@ -191,12 +195,10 @@ func (s *session) sendOrdered(a *attempt, l *link) {
 		s.answerOrdered(a, refusal)
 		return
 	}
-	if l == nil {
-		if l = state.link; l == nil {
-			if target := s.selectOrderedNode(r.slot, a.unreachableNodes); target != nil {
-				l = s.getLink(target)
-			}
-		}
+	l, err := s.selectPermittedLink(a, cmp.Or(l, state.link))
+	if err != nil {
+		s.answerOrdered(a, command.AppendError(nil, err))
+		return
 	}
 	if l == nil || l.hasFailed {
 		s.refuseOrdered(a, "the proxy cannot connect to a node")

@@ -44,6 +44,7 @@ func (s *session) addToBatch(r request) {
 func (s *session) openBatch(slot routing.Slot) *readBatch {
 	b := new(readBatch)
 	b.read.Identity, b.read.Slot, b.read.IsSlow, b.read.Relay = s.identity, slot, !hasKeys(slot), b
+	b.read.KeyspaceVersion = s.keyspaceVersion
 	if s.openBatches = append(s.openBatches, b); hasKeys(slot) {
 		s.slots[slot] = slotState{batch: b}
 	}

@@ -249,12 +249,17 @@ func (s *session) hasWaitedBeyondTimeout() bool {
 
 // pauseInput stops reading commands for duration.
 func (s *session) pauseInput(duration time.Duration) {
+	s.runUnlocked(func() { time.Sleep(duration) })
+}
+
+// runUnlocked stops reading commands, and releases the mutex, until wait returns.
+func (s *session) runUnlocked(wait func()) {
 	s.mayHaveBacklog = true
 	s.socket.LeaveLoop()
 	s.sendOpenBatches()
 	s.mutex.Unlock()
 	defer s.mutex.Lock()
-	time.Sleep(duration)
+	wait()
 }
 
 // waitUntil stops reading commands until condition holds.

@@ -64,6 +64,7 @@ func (s *session) handleExec(arguments [][]byte) error {
 	if t == nil {
 		return resp.ErrExecWithoutMulti
 	}
+	s.adoptKeyspaces()
 	s.endTransaction()
 	defer s.endWatch()
 	if s.watchLink != nil {

@@ -58,24 +58,32 @@ func (c *connection) handleCommandInfo(arguments [][]byte) error {
 	return nil
 }
 
-func (c *connection) handleCommandGetKeys(arguments [][]byte) error {
-	var keys []string
-	for arguments = arguments[2:]; len(arguments) > 0; {
+func (c *connection) handleCommandGetKeys(arguments [][]byte) (err error) {
+	c.output, err = AppendCommandKeys(c.output, arguments[2:])
+	return err
+}
+
+// AppendCommandKeys appends the reply to COMMAND GETKEYS with arguments, or nothing with an error.
+func AppendCommandKeys(reply []byte, arguments [][]byte) ([]byte, error) {
+	var keys [][]byte
+	for len(arguments) > 0 {
 		spec, err := command.Resolve(arguments)
 		if err != nil {
-			return err
+			return reply, err
 		}
 		for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
-			keys = append(keys, string(arguments[index]))
+			keys = append(keys, arguments[index])
 		}
 		arguments = spec.GetNestedCommand(arguments)
 	}
 	if len(keys) == 0 {
-		return command.Error("ERR The command has no key arguments")
+		return reply, command.Error("ERR The command has no key arguments")
 	}
-	c.appendArrayHeader(len(keys))
-	c.appendBulks(keys...)
-	return nil
+	reply = command.AppendArrayHeader(reply, len(keys))
+	for _, key := range keys {
+		reply = command.AppendBulk(reply, key)
+	}
+	return reply, nil
 }
 
 func (c *connection) appendSpec(spec *command.Spec) {

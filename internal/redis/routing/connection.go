@@ -101,13 +101,18 @@ func (r *Router) dialNode(ctx context.Context, key poolKey, poller *eventloop.Po
 	return c, nil
 }
 
-// dialForRequests also offers an accepted identity to the probes.
+// dialForRequests also offers an accepted identity to the probes, and does not wait for them to use it.
 func (r *Router) dialForRequests(ctx context.Context, key poolKey, poller *eventloop.Poller) (*connection, error) {
 	c, err := r.dialNode(ctx, key, poller)
-	if err == nil {
-		r.identities.addIdentity(key.identity)
+	if err != nil {
+		return nil, err
 	}
-	return c, err
+	r.identities.addIdentity(key.identity)
+	if err := r.confirmRoutes(ctx, c, key.node); err != nil {
+		c.closeSocket()
+		return nil, err
+	}
+	return c, nil
 }
 
 func (c *connection) startTLS(getConfig func() (*tls.Config, error), address string) error {

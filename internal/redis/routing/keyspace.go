@@ -33,6 +33,8 @@ type keyspaceTable struct {
 	// cluster has only Keyspaces, as of the configuration with rank. Later ones keep each ID and prefix.
 	cluster topology.Cluster
 	rank    uint64
+	// addedAt has the time at which the Router has learned of each keyspace.
+	addedAt []KeyspaceVersion
 	// sites has the sites in use, in their order, for each keyspace ID. scanSites has those for scannedKeyspaces.
 	sites     [][]*site
 	scanSites []*site
@@ -41,7 +43,8 @@ type keyspaceTable struct {
 // adoptKeyspaces requires the mutex. rankSites must follow.
 func (r *Router) adoptKeyspaces(keyspaces []topology.Keyspace, rank uint64) {
 	if known := len(r.nextKeyspaces.cluster.Keyspaces); len(keyspaces) > known || len(keyspaces) == known && rank >= r.nextKeyspaces.rank {
-		r.nextKeyspaces = keyspaceTable{cluster: topology.Cluster{Keyspaces: keyspaces}, rank: rank}
+		addedAt := slices.Concat(r.nextKeyspaces.addedAt, slices.Repeat([]KeyspaceVersion{KeyspaceVersion(readClock())}, len(keyspaces)-known))
+		r.nextKeyspaces = keyspaceTable{cluster: topology.Cluster{Keyspaces: keyspaces}, rank: rank, addedAt: addedAt}
 	}
 }
 
@@ -80,13 +83,13 @@ func (r *Router) rankKeyspaceSites(home *site, candidates []*site) {
 
 // getSlotSites returns the sites that may get the commands of slot, in their order. There is at least one.
 func (r *Router) getSlotSites(slot Slot) []*site {
-	switch id := slot.GetKeyspace(); id {
-	case topology.GlobalKeyspace:
+	switch id, table := slot.GetKeyspace(), r.keyspaces.Load(); {
+	case id == topology.GlobalKeyspace || table == nil:
 		return r.getSites()
-	case scannedKeyspaces:
-		return r.keyspaces.Load().scanSites
+	case id == scannedKeyspaces:
+		return table.scanSites
 	default:
-		return r.keyspaces.Load().sites[id]
+		return table.sites[id]
 	}
 }
 
@@ -123,11 +126,11 @@ func (r *Router) LocateKey(key []byte) (Slot, error) {
 	return NewSlot(locator.Keyspace, topology.HashSlot(key)), r.CheckKeyspace(&locator)
 }
 
-// LocateScan returns the first argument of NewSlot for SCAN or DBSIZE, and the error of CheckKeyspace.
+// LocateScan returns the first argument of NewSlot for a command that lists or counts keys, and the error of CheckKeyspace.
 func (r *Router) LocateScan(arguments [][]byte) (topology.KeyspaceID, error) {
 	locator := r.NewLocator()
 	if locator.Cluster == nil {
-		return topology.GlobalKeyspace, nil
+		return scannedKeyspaces, nil
 	}
 	if locator.AddKey(residency.FindScanPrefix(arguments)); locator.Keyspace == topology.GlobalKeyspace {
 		return scannedKeyspaces, nil

@@ -15,7 +15,7 @@ import (
 const (
 	// probeInterval keeps each sample of a node's clock younger than the second that the lease margin allows for.
 	probeInterval = 500 * time.Millisecond
-	// suspectProbeInterval applies to a node that is late or down.
+	// suspectProbeInterval applies to a node that is late or down, and until the first confirmation of the routes.
 	suspectProbeInterval = 50 * time.Millisecond
 	defaultProbeTimeout  = 250 * time.Millisecond
 )
@@ -72,7 +72,7 @@ func (r *Router) startProbeIfDue(n *Node, now instant) {
 	if n.probe.isBusy.Load() {
 		return
 	}
-	if isSuspect := n.IsDown() && !n.probe.isRejected || n.lateSince.Load() != 0; isSuspect || n.probe.startedAt == 0 || now-n.probe.startedAt >= probeInterval {
+	if isSuspect := (n.IsDown() || r.firstConfirmedAt.Load() == 0) && !n.probe.isRejected || n.lateSince.Load() != 0; isSuspect || n.probe.startedAt == 0 || now-n.probe.startedAt >= probeInterval {
 		n.probe.isBusy.Store(true)
 		n.probe.startedAt = now
 		r.goroutines.Go(func() {
@@ -114,7 +114,12 @@ func (p *nodeProbe) queryRoutes(r *Router, n *Node) (routes slotmap.Routes, roun
 		}
 		p.stopClosing = context.AfterFunc(r.ctx, p.connection.closeSocket)
 	}
-	c, sentAt := p.connection, time.Now()
+	return r.queryRoutes(p.connection, n)
+}
+
+// queryRoutes leaves a deadline on the connection.
+func (r *Router) queryRoutes(c *connection, n *Node) (routes slotmap.Routes, roundTrip time.Duration, err error) {
+	sentAt := time.Now()
 	_ = c.SetDeadline(sentAt.Add(protocol.AnswerTimeout + r.options.SilenceMargin)) // If it fails, so does the write.
 	var commands []byte
 	if c.hasClock {

@@ -34,6 +34,8 @@ type Read struct {
 	Relay Relay
 	// Group, if not zero, identifies reads whose results are used in the order of their starts. They share a link.
 	Group uint64
+	// KeyspaceVersion is that under which a Relay has determined Slot. Without a Relay, that is the version at the start.
+	KeyspaceVersion KeyspaceVersion
 
 	readState
 }
@@ -84,14 +86,22 @@ func (r *Reader) advanceRead(read *Read, now instant) {
 		read.checkAt = deadline
 	case read.pendingCount > 0:
 		read.checkAt = now + r.hedgeRead(read, now)
-	case read.Relay != nil && read.lastFailure != nil && (now < read.retryAt || r.router.selectNode(read.Slot, read.triedNodes) == nil):
+	case read.Relay != nil && read.lastFailure != nil && now < read.retryAt:
 		r.failRead(read, read.lastFailure)
 		return
 	case now < read.retryAt:
 		read.checkAt = read.retryAt
 	default:
-		target := r.router.selectNode(read.Slot, read.triedNodes)
+		target, err := r.selectTarget(read)
+		if isWrongSite(err) {
+			r.failRead(read, err)
+			return
+		}
 		if target == nil {
+			if read.lastFailure = cmp.Or(read.lastFailure, err); read.Relay != nil {
+				r.failRead(read, read.lastFailure)
+				return
+			}
 			read.postponeRetry(now)
 			read.checkAt, read.triedNodes = read.retryAt, read.triedNodes[:0]
 			break
@@ -139,11 +149,11 @@ func (r *Reader) hedgeRead(read *Read, now instant) time.Duration {
 	if isSilent {
 		last.lateSince.CompareAndSwap(0, int64(now))
 	}
-	target := r.router.selectNode(read.Slot, read.triedNodes)
+	target, _ := r.selectTarget(read)
 	if (target == nil || target.isDownFor(read.Slot)) && age >= r.router.options.FallbackDelay {
 		target = read.failedNode
 	}
-	if target != nil && !target.isDownFor(read.Slot) {
+	if target != nil && !target.isDownFor(read.Slot) && r.router.CheckTarget(read.Slot, target, read.getKeyspaceVersion()) == nil {
 		isDue := slices.Contains(last.site.getHolders(read.Slot), target) || age >= r.router.options.FallbackDelay+2*last.site.getRoundTrip()
 		if last.isDownFor(read.Slot) || isDue && r.budget.admitHedge(getUrgency(age, delay, isSilent)) {
 			r.statistics.HedgeCount++

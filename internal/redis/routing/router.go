@@ -62,6 +62,9 @@ type Router struct {
 	hasRoutes   chan struct{}
 	// keyspaces is nil without regional keyspaces.
 	keyspaces atomic.Pointer[keyspaceTable]
+	// firstConfirmedAt is the instant at which hasConfirmation was closed. Until confirmedUntil, keyspaces counts as current for every site.
+	firstConfirmedAt, confirmedUntil atomic.Int64
+	hasConfirmation                  chan struct{}
 	// hasSurvey is closed once every site was asked. surveyErr then has the most specific failure.
 	hasSurvey  chan struct{}
 	surveyErr  error
@@ -90,6 +93,7 @@ func newRouter(options Options, usesUnmeasuredSites bool) (*Router, error) {
 	options.DialTimeout, options.SilenceMargin = cmp.Or(options.DialTimeout, defaultDialTimeout), cmp.Or(options.SilenceMargin, defaultSilenceMargin)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	r := &Router{options: options, usesUnmeasuredSites: usesUnmeasuredSites, hasRoutes: make(chan struct{}), hasSurvey: make(chan struct{}), sitesByName: make(map[string]*site)}
+	r.hasConfirmation = make(chan struct{})
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	if options.Cluster != nil {
 		r.adoptKeyspaces(options.Cluster.Keyspaces, 0)
@@ -134,6 +138,7 @@ func Connect(ctx context.Context, options Options) (*Router, error) {
 		return nil, err
 	}
 	r.goroutines.Go(r.monitorNodes)
+	r.WaitForConfirmation(ctx)
 	return r, nil
 }
 
@@ -171,7 +176,10 @@ func (r *Router) selectNode(slot Slot, tried []*Node) *Node {
 	return r.selectNodeWith(selectResponsiveNode, slot, tried)
 }
 
-func (r *Router) selectNodeWith(selectAmong func(slot Slot, nodes, tried []*Node) *Node, slot Slot, tried []*Node) *Node {
+// nodeSelector returns one of nodes that is not in tried, or nil.
+type nodeSelector func(slot Slot, nodes, tried []*Node) *Node
+
+func (r *Router) selectNodeWith(selectAmong nodeSelector, slot Slot, tried []*Node) *Node {
 	sites := r.getSlotSites(slot)
 	for _, s := range sites {
 		if selected := selectAmong(slot, s.getHolders(slot), tried); selected != nil {

@@ -54,6 +54,7 @@ func TestConnectNamesCause(t *testing.T) {
 // newUnconnectedRouter returns a Router that runs no probe, and a function that gives a site a round trip in milliseconds.
 func newUnconnectedRouter(cluster *routingtest.Cluster) (*Router, func(site string, milliseconds time.Duration)) {
 	router := &Router{options: Options{SiteCount: 2, Logger: slog.New(slog.DiscardHandler)}, hasRoutes: make(chan struct{}), sitesByName: make(map[string]*site)}
+	router.hasConfirmation = make(chan struct{})
 	router.addSites(cluster.Topology)
 	return router, func(site string, milliseconds time.Duration) {
 		router.recordAnswer(slotmap.Routes{Site: site}, milliseconds*time.Millisecond)

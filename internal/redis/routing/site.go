@@ -71,6 +71,8 @@ type site struct {
 	table  atomic.Pointer[routeTable]
 	// roundTrip is the shortest of any probe, or zero.
 	roundTrip atomic.Int64
+	// confirmedUntil is the instant until which the last answer of a node shows the keyspaces that the site serves.
+	confirmedUntil atomic.Int64
 
 	mutex sync.Mutex
 	// nodesByAddress outlives a node's removal from the table, so that the bound of its clock is never forgotten.

@@ -34,7 +34,7 @@ type survey struct {
 	mutex          sync.Mutex
 	isSiteQueried  map[*site]bool
 	hasAnswer      bool
-	hasMemberQuery bool // A query is reading, or has read, the membership.
+	hasMemberQuery bool // A query is reading, or has read, a confirmed membership.
 	failure        error
 }
 
@@ -107,7 +107,7 @@ func (s *survey) queryNode(n *Node) (isAnswered bool) {
 	s.mutex.Lock()
 	needsMembers := err == nil && !s.hasMemberQuery
 	if err == nil {
-		s.hasAnswer, s.hasMemberQuery = true, true
+		s.hasAnswer, s.hasMemberQuery = true, s.hasMemberQuery || routes.HasConfirmedConfiguration()
 	} else if !IsRejection(s.failure) {
 		s.failure = n.describeFailure(err)
 	}
@@ -127,8 +127,12 @@ func (s *survey) readMembers(c *connection) {
 		s.hasMemberQuery = false
 		return
 	}
-	s.router.cluster.Store(cluster)
-	s.router.addSites(cluster)
+	s.mutex.Lock()
+	if known := s.router.cluster.Load(); known == nil || !known.IsNewerThan(cluster) {
+		s.router.cluster.Store(cluster)
+		s.router.addSites(cluster)
+	}
+	s.mutex.Unlock()
 	s.queryNewSites()
 }
 
@@ -174,13 +178,17 @@ func (r *Router) listKnownSites() []*site {
 func (r *Router) recordAnswer(routes slotmap.Routes, roundTrip time.Duration) (hasRoutes bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	s := r.setSiteRoutes(routes.Site, routes.Intervals)
+	requestedAt, s := readClock()-roundTrip, r.sitesByName[routes.Site]
+	if s == nil || routes.HasConfirmedConfiguration() {
+		s = r.setSiteRoutes(routes.Site, routes.Intervals)
+	}
 	if s == nil {
 		return false
 	}
 	s.recordRoundTrip(roundTrip)
 	r.adoptKeyspaces(listKeyspaces(routes), routes.Rank)
 	r.rankSites()
+	r.recordConfirmation(s, routes, requestedAt)
 	return true
 }
 

@@ -115,14 +115,14 @@ func (l *writeLink) canSendAttempt() bool {
 func (l *writeLink) encodeAttempts(buffer []byte) []byte {
 	options := &l.writer.options
 	l.writer.mutex.Lock()
-	defer l.writer.mutex.Unlock()
+	defer l.writer.releaseMutex()
 	if len(l.sorted) == 0 {
 		l.sorted, l.queue = l.queue, nil
 		slices.SortFunc(l.sorted, func(left, right *writeAttempt) int { return cmp.Compare(left.write.Slot, right.write.Slot) })
 	}
 	for now := readClock(); len(l.sorted) > 0 && len(buffer) < maxSendSize && (len(buffer) == 0 || options.AttemptLimiter.Allow()); {
 		a := popAttempt(&l.sorted)
-		if !a.isAwaited() {
+		if !a.isAwaited() || !l.writer.permitAttempt(a.write, l.node, now) {
 			continue
 		}
 		a.sentAt, a.deadline = now, min(now+options.AttemptLifetime, a.write.getDeadline())

@@ -16,6 +16,21 @@ type Routes struct {
 	// Keyspaces has the regional keyspaces of the configuration with Rank. Their slots have the same Intervals.
 	Keyspaces []KeyspaceRoute `json:"keyspaces,omitempty"`
 	Rank      uint64          `json:"rank,omitempty"`
+	// IsConfirmed is false until voters have confirmed the configuration with which the node has started. Release ef148fdb omits it.
+	IsConfirmed *bool `json:"confirmed,omitempty"`
+}
+
+// CanServeAnyKeyspace reports whether CanServe is set in r or in one of its Keyspaces.
+func (r Routes) CanServeAnyKeyspace() bool {
+	return r.CanServe || slices.ContainsFunc(r.Keyspaces, func(route KeyspaceRoute) bool { return route.CanServe })
+}
+
+// HasConfirmedConfiguration returns IsConfirmed. Without that field, only a lease shows that the voters accept the node's configuration.
+func (r Routes) HasConfirmedConfiguration() bool {
+	if r.IsConfirmed == nil {
+		return r.CanServeAnyKeyspace()
+	}
+	return *r.IsConfirmed
 }
 
 // KeyspaceRoute lets a client learn a keyspace before it sends one of its keys.
