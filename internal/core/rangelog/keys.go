@@ -48,45 +48,6 @@ func containsHash(sorted []KeyHash, hash KeyHash) bool {
 	return isFound
 }
 
-// hasAnySortedHash takes linear time in the sizes of both sets.
-func (s *KeySet) hasAnySortedHash(sorted []KeyHash) bool {
-	if s.Count > 0 && containsHash(sorted, s.first) {
-		return true
-	}
-	if s.rest == nil {
-		return false
-	}
-	for rest := *s.rest; len(rest) > 0 && len(sorted) > 0; {
-		switch {
-		case rest[0] < sorted[0]:
-			rest = rest[1:]
-		case rest[0] > sorted[0]:
-			sorted = sorted[1:]
-		default:
-			return true
-		}
-	}
-	return false
-}
-
-// minSelectionKeyCount is the number of keys from which one pass over the entries is faster than a pass for each key.
-const minSelectionKeyCount = 16
-
-// SelectEntries returns a subsequence of entries that has every write to keys.
-func SelectEntries(entries []*Entry, keys [][]byte) (selected []*Entry) {
-	if len(keys) < minSelectionKeyCount || len(entries) == 0 {
-		return entries
-	}
-	hashes := AppendKeyHashes(nil, keys)
-	slices.Sort(hashes)
-	for _, e := range entries {
-		if e.Keys.hasAnySortedHash(hashes) {
-			selected = append(selected, e)
-		}
-	}
-	return selected
-}
-
 func (s *KeySet) HasAnyHash(hashes []KeyHash) bool {
 	for _, hash := range hashes {
 		if s.HasHash(hash) {

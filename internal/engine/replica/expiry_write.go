@@ -57,7 +57,7 @@ func (v *voter) applySeals(p *proposal, records []storage.Record, when rangelog.
 	now.Latest = v.leader.getEvaluationTime(now.Latest)
 	for index := range records {
 		record := &records[index]
-		if record.ExpiresAt != 0 && (p.loadedSeals.CoversRecord(record) || rangelog.FindSeal(v.log.GetEntriesAfter(p.loadedIndex), record) != nil) {
+		if record.ExpiresAt != 0 && (p.loadedSeals.CoversRecord(record) || v.leader.writeIndex.IsSealed(record)) {
 			now.Earliest = max(now.Earliest, record.ExpiresAt*int64(time.Millisecond))
 		}
 	}
@@ -95,8 +95,8 @@ func (v *voter) findProtectedExpiration(p *proposal, until int64) int64 {
 	switch {
 	case first > until || !p.request.IsConditionalWrite() || p.isRefused:
 	case v.hasLoadedRecords(p):
-		for _, record := range v.getLatestRecords(p, nil) {
-			if first <= record.ExpiresAt && record.ExpiresAt <= until {
+		for index, key := range p.request.Keys {
+			if record := v.getLatestRecord(p, index, key, nil); first <= record.ExpiresAt && record.ExpiresAt <= until {
 				expiresAt = min(expiresAt, record.ExpiresAt)
 			}
 		}

@@ -20,6 +20,8 @@ type leader struct {
 	requests    rangelog.Deduplicator
 	waiting     waitingWrites
 	compression leaderCompression
+	writeIndex  rangelog.WriteIndex
+	loadGroups  []*loadGroup // By rising stored index.
 	// changeIndex is the last entry that may change the membership. The next change waits for its release.
 	changeIndex          uint64
 	needsMembershipCheck bool
@@ -72,6 +74,7 @@ func (v *voter) startLeading() {
 	if v.leader.lastArrivalTime = v.findLastArrivalTime(); v.leader.lastArrivalTime == 0 {
 		v.leader.untimedIndex = v.log.Base.Index
 	}
+	v.pruneWriteIndex()
 	e.leadership.rangeCount++
 	v.replica.isLeader.Store(true)
 	v.mergeDeadlines()
@@ -134,6 +137,9 @@ func (v *voter) proposeEntries(entries ...*rangelog.Entry) {
 	l.unreleased, e.leadership.proposalBytes = append(l.unreleased, batch), e.leadership.proposalBytes+batch.size
 	v.raft.ProposeEntries(entries)
 	v.processReady()
+	if v.log.GetLastIndex() < batch.lastIndex { // Raft has dropped the entries, which may be indexed.
+		l.writeIndex = rangelog.WriteIndex{}
+	}
 	l.hasLargeEntry = l.hasLargeEntry || slices.ContainsFunc(entries, isLargeEntry)
 	if v.leader != nil && !l.hasLargeEntry && e.clock.now.Sub(l.electedAt) < e.leases.maxRoundTrip+e.timing.GetRenewalInterval() {
 		v.pipelineAppend(previous)
@@ -206,6 +212,7 @@ func (e *Engine) getHeartbeatInterval() time.Duration {
 func (v *voter) runLeaderTick() (isActive bool) {
 	r, e, l := v.replica, v.replica.engine, v.leader
 	v.releaseProposedBytes(r.state.ReleasedIndex)
+	v.pruneWriteIndex()
 	if len(l.unreleased) > 0 && e.clock.now.Sub(l.unreleased[0].proposedAt) > e.timing.Period*3/8 {
 		e.slowNode.lastLateReleaseAt = e.clock.now
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/core/lease"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/engine/policy"
@@ -44,6 +43,7 @@ type proposal struct {
 	// records are the request's keys as of loadedIndex, and nil until they are loaded.
 	records       []storage.Record
 	loadedIndex   uint64
+	loadGroup     *loadGroup
 	loadedSeals   rangelog.Seals
 	recordBytes   int64
 	isLoading     bool
@@ -119,6 +119,7 @@ func (v *voter) orderProposal(p *proposal) {
 func (e *Engine) releaseProposal(p *proposal) {
 	if !p.isDropped {
 		p.isDropped = true
+		p.leaveLoadGroup()
 		e.leadership.proposalBytes -= p.getMemorySize()
 		e.leadership.admission.Queue.RemoveTicket(p.ticket)
 	}
@@ -137,40 +138,6 @@ func (v *voter) dropProposals(isDropped func(*proposal) bool) {
 		v.replica.engine.releaseProposal(p)
 		return true
 	})
-}
-
-// hasLoadedRecords reports whether p.records and the Raft log together have the latest state of p's keys.
-func (v *voter) hasLoadedRecords(p *proposal) bool {
-	return p.records != nil && p.loadedIndex >= v.log.Base.Index
-}
-
-// loadRecords reports whether the proposal can be evaluated, and otherwise reads its keys outside the engine.
-func (v *voter) loadRecords(p *proposal) (isLoaded bool) {
-	if p.isRefused || !v.needsRecords(p.request) || v.hasLoadedRecords(p) {
-		return true
-	}
-	if !p.isLoading {
-		p.isLoading = true
-		v.replica.startLoad(p.request.GetStoredKeys(), func(records []storage.Record, view *lease.View) {
-			if p.isDropped {
-				return
-			}
-			p.loadedIndex, p.loadedSeals, p.isLoading = view.VisibleIndex, view.Seals, false
-			v.replica.engine.retainRecords(p, records)
-			if records != nil && p.loadedIndex >= v.log.Base.Index {
-				v.markDirty()
-			}
-		})
-	}
-	return false
-}
-
-// probeDiskIfLoadIsSlow makes one log write for a slow load. Only writes reveal a stalled disk: a load may also wait for other reads, or for a repair.
-func (v *voter) probeDiskIfLoadIsSlow(p *proposal) {
-	if e := v.replica.engine; p.isLoading && !p.hasProbedDisk && e.clock.now.Sub(p.receivedAt) > e.timing.GetSilenceTimeout() {
-		p.hasProbedDisk = true
-		v.replica.saveVoterMetadata(nil)
-	}
 }
 
 // blockedProposals describes the accepted proposals that cannot be appended yet. A later one waits for those of its origin,
@@ -278,28 +245,6 @@ func (v *voter) copyProposals(candidate *peer) {
 
 func (v *voter) getNextPosition(batch []*rangelog.Entry) storage.Position {
 	return storage.Position{Term: v.getTerm(), Index: v.log.GetLastIndex() + uint64(len(batch)) + 1}
-}
-
-// getLatestRecords returns the records of p's keys after the whole log and batch. They must be loaded, unless p needs none.
-func (v *voter) getLatestRecords(p *proposal, batch []*rangelog.Entry) []storage.Record {
-	keys := p.request.GetStoredKeys()
-	records := make([]storage.Record, len(keys))
-	if !v.needsRecords(p.request) {
-		return records
-	}
-	batched, logged := rangelog.SelectEntries(batch, keys), rangelog.SelectEntries(v.log.GetEntriesAfter(p.loadedIndex), keys)
-	for index, key := range keys {
-		hash := rangelog.HashKey(key)
-		record := rangelog.FindRecord(batched, key, hash)
-		if record == nil {
-			record = rangelog.FindRecord(logged, key, hash)
-		}
-		if record == nil {
-			record = &p.records[index]
-		}
-		records[index] = *record
-	}
-	return records
 }
 
 // evaluateProposal returns the entry that follows the whole log and batch, or nil while it waits for the dictionaries.

@@ -130,10 +130,9 @@ func (v *voter) packLogs() {
 	state := &v.replica.state
 	state.Log.PackPrefix(state.StoredIndex)
 	index := min(state.StoredIndex, v.appliedIndex, v.log.GetLastIndex())
-	for _, p := range v.proposals {
-		if p.records != nil {
-			index = min(index, p.loadedIndex)
-		}
+	if v.leader != nil {
+		v.pruneWriteIndex()
+		index = min(index, v.leader.writeIndex.GetBaseIndex())
 	}
 	v.log.PackPrefix(index)
 }

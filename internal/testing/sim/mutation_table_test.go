@@ -147,7 +147,7 @@ var mutations = []mutation{
 	{"r4-max-wait-too-short", "core/lease/intent.go", "visibleAt - wall.Earliest", "visibleAt - wall.Latest"},
 
 	{"r5-answer-before-visible", "engine/replica/origin_write.go", "r.addWaiter(op)", "op.finish(op.reply, message.AnsweredRemotely)"},
-	{"r5-evaluate-committed", "engine/replica/leader_proposal.go", "rangelog.SelectEntries(v.log.GetEntriesAfter(p.loadedIndex),", "rangelog.SelectEntries(v.log.GetEntriesAfter(p.loadedIndex)[:max(v.log.HardState.Commit, p.loadedIndex)-p.loadedIndex],"},
+	{"r5-evaluate-committed", "engine/replica/leader_records.go", "p.loadedIndex); record != nil {", "p.loadedIndex); record != nil && record.Version <= v.log.HardState.Commit {"},
 	{"r5-urgent-write-overtakes-at-origin", "engine/replica/origin_window.go", "predecessors == nil || ", "true || "},
 	{"r5-urgent-write-overtakes-at-leader", "engine/replica/leader_admission.go", "earlier != nil && earlier != p", "false"},
 	{"admission-ignores-urgent-keys", "engine/replica/leader_priority.go", "isUrgentKey != nil && ", "false && "},
@@ -164,7 +164,7 @@ var mutations = []mutation{
 	{"r5-write-overtakes-forward", "engine/replica/origin_forward.go", "append(r.forwardedWrites, op), target", "append(r.forwardedWrites[:0], op), target"},
 	{"r10-read-of-expired-key", "engine/replica/expiry_read.go", "else if record.ExpiresAt != 0 {", "else if false {"},
 	{"r10-leader-ignores-stored-seals", "engine/replica/expiry_write.go", "p.loadedSeals.CoversRecord(record) || ", ""},
-	{"r10-leader-ignores-logged-seals", "engine/replica/expiry_write.go", " || rangelog.FindSeal(v.log.GetEntriesAfter(p.loadedIndex), record) != nil", ""},
+	{"r10-leader-ignores-logged-seals", "engine/replica/expiry_write.go", " || v.leader.writeIndex.IsSealed(record)", ""},
 	{"r10-write-visible-before-deadline", "engine/replica/expiry_write.go", "wait > 0 && now.Earliest > when.VisibleAt", "false"},
 	{"r10-read-uses-invisible-seal", "core/lease/expiry.go", ":visibleIndex-v.StoredIndex]", ":]"},
 	{"r10-seal-not-stored", "engine/replica/state_writer.go", "next.Kind == rangelog.SealEntry || ", ""},
