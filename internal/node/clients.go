@@ -52,7 +52,7 @@ func (s *server) getUsage(intervals []resp.RangeInterval) resp.Usage {
 	usage := resp.Usage{ResidentSize: int64(getResidentSize()), MemoryLimit: s.options.Config.MemoryLimit}
 	for _, interval := range intervals {
 		for rangeID := interval.Start; rangeID < interval.End; rangeID++ {
-			usage.KeyCount += s.store.CountKeys(rangeID)
+			usage.KeyCount += s.store.CountOrdinaryKeys(rangeID)
 			for _, key := range []string{command.MembershipKey, keyvalue.DictionaryKey} {
 				if s.store.HasKey(rangeID, []byte(key)) {
 					usage.KeyCount--

@@ -91,10 +91,14 @@ type Store interface {
 	OpenCursor(rangeID topology.RangeID, afterVersion uint64) (Cursor, error)
 	// CountKeys returns the number of existing keys in the range.
 	CountKeys(rangeID topology.RangeID) int64
-	// ScanKeys returns about limit existing keys of the range, starting at position (initially zero), and the
+	// CountOrdinaryKeys is CountKeys without the deduplication records.
+	CountOrdinaryKeys(rangeID topology.RangeID) int64
+	// ScanKeys returns about limit existing ordinary keys of the range, starting at position (initially zero), and the
 	// next position, which is below 1<<48 and is zero at the end. A complete scan returns every key that existed
 	// throughout it.
 	ScanKeys(rangeID topology.RangeID, position uint64, limit int) (keys [][]byte, nextPosition uint64, err error)
+	// ScanDeduplicationKeys is ScanKeys for the deduplication records up to maxVersion. It may return one that is being replaced.
+	ScanDeduplicationKeys(rangeID topology.RangeID, maxVersion, position uint64, limit int) (keys [][]byte, nextPosition uint64, err error)
 	// VisitExpiringKeys calls visit for each existing key of the range with after < ExpiresAt <= until, where after is not
 	// negative, until visit returns false. The write is valid during the call. It is cheap if no deadline is up to until.
 	VisitExpiringKeys(rangeID topology.RangeID, after, until int64, visit func(*Write) bool) error

@@ -12,6 +12,8 @@ const (
 	PlainString Encoding = 0
 	// PlainHash is an uncompressed hashvalue.Hash.
 	PlainHash Encoding = 1
+	// DeduplicationRecord is the value of a key from NewDeduplicationKey. No command can interpret it.
+	DeduplicationRecord Encoding = 2
 
 	// zstdCodec is the format of package compression. Such a value stays between the log and the store: commands and clients get it plain.
 	zstdCodec, codecMask Encoding = 0x10, 0xf0

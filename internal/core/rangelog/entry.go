@@ -30,6 +30,8 @@ const (
 	encodedCommandEntry
 	// DictionaryEntry has one write, that of keyvalue.DictionaryKey. It needs cluster version 9.
 	DictionaryEntry
+	// RecordRemovalEntry deletes deduplication records. It needs cluster version 10.
+	RecordRemovalEntry
 )
 
 // RequestID identifies a client write. In any log, the sequences of one origin strictly increase (rule R5).
@@ -134,6 +136,28 @@ func EncodeDictionaries(value []byte) []byte {
 	return wire.AppendBytes([]byte{byte(DictionaryEntry)}, value)
 }
 
+// EncodeRecordRemoval returns the data of a RecordRemovalEntry.
+func EncodeRecordRemoval(keys [][]byte) []byte {
+	data := binary.AppendUvarint([]byte{byte(RecordRemovalEntry)}, uint64(len(keys)))
+	for _, key := range keys {
+		data = wire.AppendBytes(data, key)
+	}
+	return data
+}
+
+func (e *Entry) readRecordRemoval(reader *wire.Reader) {
+	for range reader.ReadCount() {
+		key := reader.ReadBytes()
+		if !keyvalue.IsDeduplicationKey(key) {
+			reader.Fail()
+			return
+		}
+		e.Writes = append(e.Writes, storage.Write{Key: key, Record: storage.Record{Version: e.Index}})
+		e.Keys.addHash(HashKey(key))
+	}
+	e.Keys.sortHashes()
+}
+
 var dictionaryKey = []byte(keyvalue.DictionaryKey)
 
 func EncodeRosterChange(members []Member) []byte {
@@ -188,6 +212,8 @@ func DecodeEntry(position storage.Position, data []byte) (*Entry, error) {
 		value := reader.ReadBytes()
 		e.Writes = append(block.writes[:0], storage.Write{Key: dictionaryKey, Record: storage.Record{Value: value, Version: position.Index, Exists: len(value) > 0}})
 		e.Keys.addHash(HashKey(dictionaryKey))
+	case RecordRemovalEntry:
+		e.readRecordRemoval(&reader)
 	case DigestEntry:
 	default:
 		reader.Fail()

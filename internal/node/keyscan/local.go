@@ -205,7 +205,7 @@ func getRange(position uint64) topology.RangeID {
 // countStoredKeys returns the number of clients' keys that the store has in a range. It is exact if the store had applied
 // dictionaryVersion before the call.
 func countStoredKeys(store storage.Store, cluster *topology.Cluster, rangeID topology.RangeID) (keyCount int64, dictionaryVersion uint64, _ error) {
-	keyCount = store.CountKeys(rangeID) // The store counts a record only after Get returns it.
+	keyCount = store.CountOrdinaryKeys(rangeID) // The store counts a record only after Get returns it.
 	dictionaries, _, err := store.Get(rangeID, []byte(keyvalue.DictionaryKey), nil)
 	if dictionaries.Exists {
 		keyCount--

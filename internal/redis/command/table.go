@@ -215,7 +215,7 @@ const MembershipKey = "\x00leasekv:membership"
 
 // IsReservedKey reports whether the stored key is hidden from clients.
 func IsReservedKey(key []byte) bool {
-	return string(key) == MembershipKey || string(key) == keyvalue.DictionaryKey
+	return string(key) == MembershipKey || string(key) == keyvalue.DictionaryKey || keyvalue.IsDeduplicationKey(key)
 }
 
 // Resolve returns the command that a client's arguments name, after checking their count, sizes and keys.
@@ -261,6 +261,9 @@ func (s *Spec) checkArguments(arguments [][]byte, isFromClient bool) error {
 		}
 		if string(arguments[index]) == keyvalue.DictionaryKey {
 			return Error("ERR the key is reserved for compression dictionaries")
+		}
+		if keyvalue.IsDeduplicationKey(arguments[index]) {
+			return Error("ERR the key is reserved for deduplication records")
 		}
 	}
 	for _, argument := range arguments {

@@ -200,7 +200,7 @@ func (w *indexWriter) loadPage(encodedPage record.Record, run *pageRun) error {
 		if err := e.DecodeFrom(body[1+entryIndex*index.EntryBytes:]); err != nil {
 			return err
 		}
-		w.accountRecord(run.counts, 0, record.Location(e.Location), e.Version)
+		w.accountRecord(run.counts, e, 0, record.Location(e.Location))
 	}
 	run.pages = append(run.pages, index.NewPage(body[0], w.entryBuffer))
 	return nil

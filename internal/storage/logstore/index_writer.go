@@ -86,12 +86,12 @@ func (w *indexWriter) putEntry(rangeID topology.RangeID, next index.Entry) (repl
 	storedRange := w.getOrCreateRange(rangeID)
 	w.changeCount++
 	replaced = storedRange.putEntry(&next, &w.entryBuffer)
-	w.accountRecord(storedRange, replaced, record.Location(next.Location), next.Version)
+	w.accountRecord(storedRange, &next, replaced, record.Location(next.Location))
 	return replaced
 }
 
-// accountRecord updates the counters after added, of that version, has replaced removed. Either may be zero.
-func (w *indexWriter) accountRecord(storedRange *rangeIndex, removed, added record.Location, version uint64) {
+// accountRecord updates the counters after added has replaced removed. Either may be zero. subject is the entry of added, or else of removed.
+func (w *indexWriter) accountRecord(storedRange *rangeIndex, subject *index.Entry, removed, added record.Location) {
 	var keyCountChange, keyBytesChange int64
 	account := func(changed record.Location, sign int64) {
 		if changed == 0 {
@@ -111,6 +111,9 @@ func (w *indexWriter) accountRecord(storedRange *rangeIndex, removed, added reco
 	account(added, 1)
 	if keyCountChange != 0 {
 		storedRange.keyCount.Add(keyCountChange)
+		if !subject.IsDeduplicationRecord() {
+			storedRange.ordinaryKeyCount.Add(keyCountChange)
+		}
 	}
 	if keyBytesChange != 0 {
 		storedRange.keyBytes.Add(keyBytesChange)
@@ -119,8 +122,8 @@ func (w *indexWriter) accountRecord(storedRange *rangeIndex, removed, added reco
 		storedRange.deletionCount++
 	}
 	if added.IsTombstone() {
-		storedRange.latestTombstoneVersion = max(storedRange.latestTombstoneVersion, version)
-		storedRange.lowestNewTombstoneVersion = min(storedRange.lowestNewTombstoneVersion, version)
+		storedRange.latestTombstoneVersion = max(storedRange.latestTombstoneVersion, subject.Version)
+		storedRange.lowestNewTombstoneVersion = min(storedRange.lowestNewTombstoneVersion, subject.Version)
 	}
 }
 
@@ -158,7 +161,7 @@ func (w *indexWriter) clearRange(rangeID topology.RangeID) {
 	}
 	for _, current := range storedRange.table.IteratePages(0) {
 		for removed := range current.IterateEntries() {
-			w.accountRecord(storedRange, record.Location(removed.Location), 0, 0)
+			w.accountRecord(storedRange, &removed, record.Location(removed.Location), 0)
 		}
 	}
 	w.metadataBytes -= int64(record.UpdateHeaderBytes + len(storedRange.state.Metadata))
@@ -169,7 +172,7 @@ func (w *indexWriter) removeTombstones(storedRange *rangeIndex, hash, purgedVers
 	current, kept := storedRange.table.GetPage(hash), w.entryBuffer[:0]
 	for candidate := range current.IterateEntries() {
 		if candidate.IsTombstoneUpTo(purgedVersion) {
-			w.accountRecord(storedRange, record.Location(candidate.Location), 0, 0)
+			w.accountRecord(storedRange, &candidate, record.Location(candidate.Location), 0)
 		} else {
 			kept = append(kept, candidate)
 		}

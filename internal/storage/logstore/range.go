@@ -17,6 +17,8 @@ type rangeIndex struct {
 	appliedTerm    atomic.Uint64 // That of state, for readers without writeMutex.
 	keyCount       atomic.Int64
 	keyBytes       atomic.Int64 // Of the records of the existing keys.
+	// ordinaryKeyCount is keyCount without the deduplication records.
+	ordinaryKeyCount atomic.Int64
 
 	state                     storage.RangeState
 	tombstoneCount            int64
@@ -45,6 +47,7 @@ func (r *rangeIndex) putEntry(next *index.Entry, scratch *[]index.Entry) (replac
 // addCounts adds what accountRecord has counted in other.
 func (r *rangeIndex) addCounts(other *rangeIndex) {
 	r.keyCount.Add(other.keyCount.Load())
+	r.ordinaryKeyCount.Add(other.ordinaryKeyCount.Load())
 	r.keyBytes.Add(other.keyBytes.Load())
 	r.tombstoneCount += other.tombstoneCount
 	r.deletionCount += other.deletionCount

@@ -139,6 +139,17 @@ func (s *Store) getRecord(rangeID topology.RangeID, key, buffer []byte, mode rea
 
 // ScanKeys implements storage.Store. It reads the record of each key that it returns, and one more.
 func (s *Store) ScanKeys(rangeID topology.RangeID, position uint64, limit int) ([][]byte, uint64, error) {
+	return s.scanSelectedKeys(rangeID, position, limit, func(candidate index.Entry) bool { return !candidate.IsDeduplicationRecord() })
+}
+
+// ScanDeduplicationKeys implements storage.Store. It reads no other record.
+func (s *Store) ScanDeduplicationKeys(rangeID topology.RangeID, maxVersion, position uint64, limit int) ([][]byte, uint64, error) {
+	return s.scanSelectedKeys(rangeID, position, limit, func(candidate index.Entry) bool {
+		return candidate.IsDeduplicationRecord() && candidate.Version <= maxVersion
+	})
+}
+
+func (s *Store) scanSelectedKeys(rangeID topology.RangeID, position uint64, limit int, isSelected func(index.Entry) bool) ([][]byte, uint64, error) {
 	storedRange := s.getRange(rangeID)
 	if storedRange == nil || position >= 1<<48 {
 		return nil, 0, storage.ValidateRangeID(rangeID)
@@ -150,7 +161,7 @@ func (s *Store) ScanKeys(rangeID topology.RangeID, position uint64, limit int) (
 	for _, current := range storedRange.table.IteratePages(position << 16) {
 		candidates = candidates[:0]
 		for candidate := range current.IterateEntries() {
-			if key := candidate.GetFingerprint(); key.GetScanPosition() >= position && !record.Location(candidate.Location).IsTombstone() {
+			if key := candidate.GetFingerprint(); isSelected(candidate) && key.GetScanPosition() >= position && !record.Location(candidate.Location).IsTombstone() {
 				candidates = append(candidates, key)
 			}
 		}

@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/leasekv/leasekv/internal/base/disk"
+	"github.com/leasekv/leasekv/internal/base/keyvalue"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/capacity"
@@ -241,7 +242,11 @@ func (s *Store) getPath(name string) string { return filepath.Join(s.directory, 
 
 func (s *Store) getFingerprint(key []byte) index.Fingerprint {
 	keyed := siphash.Hash(s.hashKey[0], s.hashKey[1], key)
-	return index.Fingerprint{Hash: storage.GetScanPosition(key)<<16 | keyed&0xffff | 1, Check: uint32(keyed >> 32)}
+	hash := storage.GetScanPosition(key)<<16 | keyed&0xffff | 1
+	if keyvalue.IsDeduplicationKey(key) {
+		hash = hash&^1 | 2
+	}
+	return index.Fingerprint{Hash: hash, Check: uint32(keyed >> 32)}
 }
 
 func (s *Store) getFailure() error {
@@ -291,6 +296,14 @@ func (s *Store) LoadRanges() (map[topology.RangeID]storage.RangeState, error) {
 func (s *Store) CountKeys(rangeID topology.RangeID) int64 {
 	if storedRange := s.getRange(rangeID); storedRange != nil {
 		return storedRange.keyCount.Load()
+	}
+	return 0
+}
+
+// CountOrdinaryKeys implements storage.Store.
+func (s *Store) CountOrdinaryKeys(rangeID topology.RangeID) int64 {
+	if storedRange := s.getRange(rangeID); storedRange != nil {
+		return storedRange.ordinaryKeyCount.Load()
 	}
 	return 0
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/leasekv/leasekv/internal/base/keyvalue"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
 )
@@ -146,8 +147,31 @@ func (s *Store) CountKeys(rangeID topology.RangeID) (keyCount int64) {
 	return keyCount
 }
 
+// CountOrdinaryKeys implements storage.Store.
+func (s *Store) CountOrdinaryKeys(rangeID topology.RangeID) (keyCount int64) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for key, record := range s.current[rangeID].records {
+		if record.Exists && !keyvalue.IsDeduplicationKey([]byte(key)) {
+			keyCount++
+		}
+	}
+	return keyCount
+}
+
 // ScanKeys implements storage.Store.
 func (s *Store) ScanKeys(rangeID topology.RangeID, position uint64, limit int) ([][]byte, uint64, error) {
+	return s.scanSelectedKeys(rangeID, position, limit, func(write storage.Write) bool { return !keyvalue.IsDeduplicationKey(write.Key) })
+}
+
+// ScanDeduplicationKeys implements storage.Store.
+func (s *Store) ScanDeduplicationKeys(rangeID topology.RangeID, maxVersion, position uint64, limit int) ([][]byte, uint64, error) {
+	return s.scanSelectedKeys(rangeID, position, limit, func(write storage.Write) bool {
+		return keyvalue.IsDeduplicationKey(write.Key) && write.Version <= maxVersion
+	})
+}
+
+func (s *Store) scanSelectedKeys(rangeID topology.RangeID, position uint64, limit int, isSelected func(storage.Write) bool) ([][]byte, uint64, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	writes := s.current[rangeID].selectWrites(func(record storage.Record) bool { return record.Exists })
@@ -156,7 +180,7 @@ func (s *Store) ScanKeys(rangeID topology.RangeID, position uint64, limit int) (
 	})
 	page := storage.ScanPage{Limit: limit}
 	for _, write := range writes {
-		if storage.GetScanPosition(write.Key) >= position && !page.AddKey(write.Key) {
+		if isSelected(write) && storage.GetScanPosition(write.Key) >= position && !page.AddKey(write.Key) {
 			break
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasekv/leasekv/internal/base/keyvalue"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
 )
@@ -137,18 +138,22 @@ func (r *storeRun) checkKeys(rangeIndex int) {
 
 	existing := state.selectRecords(func(record modelRecord) bool { return record.exists })
 	RequireEqual(t, "key count", store.CountKeys(rangeID), int64(len(existing)))
-	var scannedKeys [][]byte
-	for position, limit := uint64(0), 1+r.random.IntN(8); ; {
-		keys, nextPosition, err := store.ScanKeys(rangeID, position, limit)
-		require.NoError(t, err)
-		if len(keys) > limit || nextPosition >= 1<<48 || len(scannedKeys) > modelKeyCount {
-			t.Fatalf("ScanKeys with limit %d returned %d keys and position %d", limit, len(keys), nextPosition)
-		}
-		if scannedKeys, position = append(scannedKeys, keys...), nextPosition; position == 0 {
-			break
+	var ordinaryKeys, deduplicationKeys []string
+	limit, maxVersion := 1+r.random.IntN(8), r.version-r.version/8
+	for _, key := range slices.Sorted(maps.Keys(existing)) {
+		if !keyvalue.IsDeduplicationKey([]byte(key)) {
+			ordinaryKeys = append(ordinaryKeys, key)
+		} else if existing[key].version <= maxVersion {
+			deduplicationKeys = append(deduplicationKeys, key)
 		}
 	}
-	RequireEqual(t, "scanned keys", sortKeys(scannedKeys), slices.Sorted(maps.Keys(existing)))
+	RequireEqual(t, "ordinary key count", store.CountOrdinaryKeys(rangeID), int64(len(ordinaryKeys)))
+	RequireEqual(t, "scanned keys", scanAllKeys(t, limit, func(position uint64) ([][]byte, uint64, error) {
+		return store.ScanKeys(rangeID, position, limit)
+	}), ordinaryKeys)
+	RequireEqual(t, "scanned deduplication keys", scanAllKeys(t, limit, func(position uint64) ([][]byte, uint64, error) {
+		return store.ScanDeduplicationKeys(rangeID, maxVersion, position, limit)
+	}), deduplicationKeys)
 
 	after, until, beforeVersion := r.random.Int64N(4), r.random.Int64N(12), r.random.Uint64N(r.version+2)
 	expiring := state.selectRecords(func(record modelRecord) bool { return record.expiresAt > after && record.expiresAt <= until })
@@ -238,5 +243,20 @@ func checkConcurrentReads(t *testing.T, store storage.Store) {
 		record := storage.Record{Value: getValue(version), Version: version, ExpiresAt: int64(version), Exists: true}
 		require.NoError(t, store.Apply([]storage.Update{{Writes: []storage.Write{{Key: key, Record: record}}}}))
 		completedVersion.Store(version)
+	}
+}
+
+// scanAllKeys returns the sorted keys of all pages, each of which must have at most limit.
+func scanAllKeys(t testing.TB, limit int, scanPage func(position uint64) ([][]byte, uint64, error)) []string {
+	var scannedKeys [][]byte
+	for position := uint64(0); ; {
+		keys, nextPosition, err := scanPage(position)
+		require.NoError(t, err)
+		if len(keys) > limit || nextPosition >= 1<<48 || len(scannedKeys) > modelKeyCount {
+			t.Fatalf("a scan with limit %d returned %d keys and position %d", limit, len(keys), nextPosition)
+		}
+		if scannedKeys, position = append(scannedKeys, keys...), nextPosition; position == 0 {
+			return sortKeys(scannedKeys)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 
+	"github.com/leasekv/leasekv/internal/base/keyvalue"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
 )
@@ -48,6 +49,9 @@ func newStoreModel() (model storeModel) {
 func getModelKey(rangeIndex, keyIndex int) string {
 	if keyIndex == 0 {
 		return ""
+	}
+	if keyIndex%4 == 3 {
+		return string(keyvalue.NewDeduplicationKey(strconv.Itoa(rangeIndex), []byte(strconv.Itoa(keyIndex))))
 	}
 	return strconv.Itoa(rangeIndex) + "\x00\xff" + strconv.Itoa(keyIndex)
 }

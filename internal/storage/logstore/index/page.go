@@ -12,7 +12,7 @@ import (
 // Fingerprint stands for a key within its range, so that Apply reads nothing. It has 48 bits of scan position and
 // 47 bits of a keyed hash, which clients cannot predict. Get compares the full key.
 type Fingerprint struct {
-	Hash  uint64 // The scan position, then 15 keyed bits and a one bit.
+	Hash  uint64 // The scan position, then 15 keyed bits and a one bit. That of a deduplication record ends with the bits 10.
 	Check uint32
 }
 
@@ -54,6 +54,9 @@ const EntryBytes = 32
 
 // GetFingerprint identifies the key.
 func (e *Entry) GetFingerprint() Fingerprint { return Fingerprint{e.Hash, e.Check} }
+
+// IsDeduplicationRecord reports whether the key is that of a deduplication record, which may be deleted.
+func (e *Entry) IsDeduplicationRecord() bool { return e.Hash&1 == 0 }
 
 // GetLocation is safe during a concurrent PutEntry.
 func (e *Entry) GetLocation() record.Location { return record.Location(atomic.LoadUint64(&e.Location)) }
