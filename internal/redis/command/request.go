@@ -54,6 +54,10 @@ type Request struct {
 	Keyspace topology.KeyspaceID
 	// Priority is not a part of the wire form.
 	Priority Priority
+	// Position is not a part of the wire form.
+	Position SequencePosition
+	// ArrivedAt, unless it is zero, is a lower bound of the node's elapsed time when the write reached it. It is not a part of the wire form.
+	ArrivedAt clock.Instant
 	// IsUrgent lets a write pass those of other connections and slots, within a reserved rate. It is not a part of the wire form.
 	IsUrgent bool
 	// ExtraTimeout prolongs the time for which this node resends a write that it originates. It is not a part of the wire form.
