@@ -25,8 +25,8 @@ func (v *View) GetReadTime(now clock.Interval) ReadTime {
 	for _, pending := range v.Entries[v.VisibleIndex-v.StoredIndex:] {
 		startedAt.horizon = max(startedAt.horizon, pending.SealedUntil)
 	}
-	for index := range v.Intents {
-		startedAt.horizon = max(startedAt.horizon, v.Intents[index].SealedUntil)
+	for announced := range v.Intents.IterateForward() {
+		startedAt.horizon = max(startedAt.horizon, announced.SealedUntil)
 	}
 	return startedAt
 }
@@ -75,8 +75,8 @@ func (v *View) FindPendingSeal(record *storage.Record) storage.Position {
 	if pending := rangelog.FindSeal(v.Entries[v.VisibleIndex-v.StoredIndex:], record); pending != nil {
 		return pending.Position
 	}
-	for index := range v.Intents {
-		if pending := &v.Intents[index]; pending.GetSeal().CoversRecord(record) {
+	for pending := range v.Intents.IterateForward() {
+		if pending.GetSeal().CoversRecord(record) {
 			return pending.Position
 		}
 	}

@@ -39,7 +39,7 @@ func TestEvaluateExpiration(t *testing.T) {
 		"seal is not visible":            {committed, 7, after, after, UnsealedExpiration},
 		"seal is visible by the clock":   {committed, 8, after, after, AfterExpiration},
 		"committed seal, unbounded":      {committed, 7, unbounded, unbounded, UnsealedExpiration},
-		"announced seal, unbounded":      {View{Intents: []rangelog.Intent{{Position: position, SealedUntil: 100}}}, 7, unbounded, unbounded, UnsealedExpiration},
+		"announced seal, unbounded":      {View{Intents: rangelog.NewIntentList(rangelog.Intent{Position: position, SealedUntil: 100})}, 7, unbounded, unbounded, UnsealedExpiration},
 	} {
 		v, record := test.view, storage.Record{Version: 5, ExpiresAt: 100, Exists: true}
 		v.StoredIndex, v.VisibleIndex = 7, 7

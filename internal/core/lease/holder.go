@@ -117,9 +117,8 @@ func SelectQuorum(c *rangelog.ReplicaState, node topology.NodeID, process rangel
 	if self := current.FindMember(node); self.Process == process {
 		q.grantDuration = self.GrantDuration
 	}
-	for index := range c.Intents {
-		switch restriction := c.Intents[index].Restriction; {
-		case restriction == nil:
+	for pending := range c.RestrictingIntents.IterateForward() {
+		switch restriction := pending.Restriction; {
 		case restriction.Voters == nil:
 			q.grantDuration = min(q.grantDuration, restriction.GrantDuration)
 		default:

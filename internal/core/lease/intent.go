@@ -31,7 +31,8 @@ func BuildCover(c *rangelog.ReplicaState, raftLog *rangelog.Log) (base uint64, a
 
 // DiscardIntents gives up the lease until the committed log has resolved every intent that the holder knew (rule R7).
 func DiscardIntents(c *rangelog.ReplicaState) {
-	c.MinLeasePosition, c.Intents = storage.GetLaterPosition(c.MinLeasePosition, c.Acknowledged), nil
+	c.MinLeasePosition = storage.GetLaterPosition(c.MinLeasePosition, c.Acknowledged)
+	c.ClearIntents()
 }
 
 // NewSchedule returns the schedule of an entry that is proposed at wall.

@@ -31,7 +31,9 @@ func newCopy() *rangelog.ReplicaState {
 
 func TestLeaseExpiry(t *testing.T) {
 	restrict := func(restriction rangelog.Restriction) func(*rangelog.ReplicaState, []Cover) {
-		return func(c *rangelog.ReplicaState, _ []Cover) { c.Intents = []rangelog.Intent{{Restriction: &restriction}} }
+		return func(c *rangelog.ReplicaState, _ []Cover) {
+			c.RestrictingIntents = rangelog.NewIntentList(rangelog.Intent{Restriction: &restriction})
+		}
 	}
 	for name, test := range map[string]struct {
 		adjust    func(*rangelog.ReplicaState, []Cover)

@@ -181,8 +181,12 @@ func findLastVoterChange(c *rangelog.ReplicaState, limit uint64) uint64 {
 }
 
 func hasPendingVoterChange(c *rangelog.ReplicaState) bool {
-	return findLastVoterChange(c, c.Log.GetLastIndex()) != 0 ||
-		slices.ContainsFunc(c.Intents, func(i rangelog.Intent) bool { return i.Restriction != nil && i.Restriction.Voters != nil })
+	for pending := range c.RestrictingIntents.IterateForward() {
+		if pending.Restriction.Voters != nil {
+			return true
+		}
+	}
+	return findLastVoterChange(c, c.Log.GetLastIndex()) != 0
 }
 
 func (t *PromiseTable) listMajorityPromises(voters []topology.NodeID) (joint []Promise) {

@@ -229,11 +229,11 @@ func TestReadSkipsPostponedWrites(t *testing.T) {
 		"within the clock bound": {func(h *testHolder) { h.addPromises(10, 105, 1, 2, 3) }, 13},
 		"earlier entry remains":  {func(h *testHolder) { h.addPromises(10, 200, 1, 2); h.addPromises(11, 200, 3) }, 11},
 		"separate pairs":         {func(h *testHolder) { h.addPromises(10, 103, 1, 2, 3); h.addPromises(12, 200, 1, 2, 3) }, 12},
-		"unscheduled intent":     {func(h *testHolder) { postponeAll(h); h.Intents[0].Schedule = rangelog.Schedule{} }, 13},
-		"released by one voter":  {func(h *testHolder) { h.addPromises(12, 0, 1); h.ReleasedIndex, h.Intents = 12, nil }, 12},
+		"unscheduled intent":     {func(h *testHolder) { postponeAll(h); h.Intents.GetFirst().Schedule = rangelog.Schedule{} }, 13},
+		"released by one voter":  {func(h *testHolder) { h.addPromises(12, 0, 1); h.ReleasedIndex = 12; h.ClearIntents() }, 12},
 		"announced change of the voter set": {func(h *testHolder) {
 			postponeAll(h)
-			h.Intents = append(h.Intents, rangelog.Intent{Restriction: &rangelog.Restriction{Voters: []topology.NodeID{1, 2, 3}}})
+			h.InsertIntent(rangelog.Intent{Position: storage.Position{Term: 2, Index: 14}, Restriction: &rangelog.Restriction{Voters: []topology.NodeID{1, 2, 3}}})
 		}, 13},
 		"committed change of the voter set": {func(h *testHolder) {
 			postponeAll(h)
@@ -250,7 +250,7 @@ func TestReadSkipsPostponedWrites(t *testing.T) {
 		h := newTestHolder(4)
 		first := appendEntry(t, h.ReplicaState, encodeWrite(newSchedule(10)))
 		appendEntry(t, h.ReplicaState, first.Data)
-		h.Intents = []rangelog.Intent{{Position: storage.Position{Term: 2, Index: 13}, Schedule: first.Schedule, Keys: first.Keys}}
+		h.Intents = rangelog.NewIntentList(rangelog.Intent{Position: storage.Position{Term: 2, Index: 13}, Schedule: first.Schedule, Keys: first.Keys})
 		test.adjust(h)
 		require.Equal(t, test.expectedIndex, h.findBlockerIndex(100), name)
 	}

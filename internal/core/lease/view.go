@@ -13,7 +13,7 @@ import (
 // View is an immutable state of a range, which readers use without a lock.
 type View struct {
 	Lease         *Group
-	Intents       []rangelog.Intent
+	Intents       rangelog.IntentList
 	Entries       []*rangelog.Entry // The committed entries after storedIndex.
 	StoredIndex   uint64
 	VisibleIndex  uint64
@@ -67,8 +67,8 @@ func (v *View) GetVisibleIndex(now clock.Interval) uint64 {
 // node might show by now (rule R4). The position is zero if there is none. A postponed entry with a relative expiration time
 // counts too: a read that skipped it would prove that the key lives shorter than its TTL.
 func (v *View) FindBlocker(hashes []rangelog.KeyHash, visibleIndex uint64, now clock.Interval) storage.Position {
-	for index := len(v.Intents) - 1; index >= 0; index-- {
-		if pending := &v.Intents[index]; pending.MayBeVisible(now) && pending.Keys.HasAnyHash(hashes) &&
+	for pending := range v.Intents.IterateBackward() {
+		if pending.MayBeVisible(now) && pending.Keys.HasAnyHash(hashes) &&
 			(pending.HasRelativeExpiration || !v.IsPostponed(pending.Index, pending.Schedule, now)) {
 			return pending.Position
 		}

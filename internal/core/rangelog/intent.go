@@ -1,7 +1,6 @@
 package rangelog
 
 import (
-	"slices"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
@@ -33,46 +32,25 @@ func (c *ReplicaState) IsResolved(position storage.Position) bool {
 	return position.Index <= committed.Index || position.Term < committed.Term
 }
 
-func compareIntent(known Intent, position storage.Position) int {
-	switch {
-	case known.Position == position:
-		return 0
-	case known.IsBefore(position):
-		return -1
-	default:
-		return 1
-	}
-}
-
 // InsertIntent reports whether announced is new and unresolved, and records it if so.
 func (c *ReplicaState) InsertIntent(announced Intent) bool {
 	if c.IsResolved(announced.Position) || !c.MinLeasePosition.IsBefore(announced.Position) {
 		return false
 	}
-	index := len(c.Intents)
-	if index > 0 && !c.Intents[index-1].IsBefore(announced.Position) {
-		var isKnown bool
-		index, isKnown = slices.BinarySearchFunc(c.Intents, announced.Position, compareIntent)
-		if isKnown {
-			return false
-		}
-		c.Intents = slices.Clip(c.Intents) // Views share the array, so an insertion must copy it.
+	isNew := c.Intents.insertIntent(announced)
+	if isNew && announced.Restriction != nil {
+		c.RestrictingIntents.insertIntent(announced)
 	}
-	c.Intents = slices.Insert(c.Intents, index, announced)
-	return true
+	return isNew
 }
 
-// RemoveResolvedIntents reports whether it may have removed a restriction of the lease.
-func (c *ReplicaState) RemoveResolvedIntents() (mayAffectLease bool) {
-	for len(c.Intents) > 0 && c.IsResolved(c.Intents[0].Position) {
-		mayAffectLease = mayAffectLease || c.Intents[0].Restriction != nil
-		c.Intents = c.Intents[1:]
-	}
-	if len(c.Intents) == 0 {
-		c.Intents = nil
-	} else if c.Intents[0].Term != c.Intents[len(c.Intents)-1].Term {
-		c.Intents = slices.DeleteFunc(slices.Clone(c.Intents), func(i Intent) bool { return c.IsResolved(i.Position) })
-		return true
-	}
-	return mayAffectLease
+// RemoveResolvedIntents reports whether it has removed a restriction of the lease.
+func (c *ReplicaState) RemoveResolvedIntents() (affectsLease bool) {
+	c.Intents.removeIntents(c.IsResolved)
+	restrictionCount := c.RestrictingIntents.GetLength()
+	c.RestrictingIntents.removeIntents(c.IsResolved)
+	return c.RestrictingIntents.GetLength() < restrictionCount
 }
+
+// ClearIntents removes every intent, resolved or not.
+func (c *ReplicaState) ClearIntents() { c.Intents, c.RestrictingIntents = IntentList{}, IntentList{} }

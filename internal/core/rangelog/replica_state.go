@@ -24,8 +24,10 @@ type ReplicaState struct {
 	DurableIndex   uint64           // Maintained at voters only.
 	ConsistentFrom storage.Position // See metadata.
 
-	Intents      []Intent // Unresolved, and sorted by position.
-	Acknowledged storage.Position
+	Intents IntentList // Unresolved.
+	// RestrictingIntents are those of Intents that have a Restriction.
+	RestrictingIntents IntentList
+	Acknowledged       storage.Position
 	// MinLeasePosition stands for entries and intents that were discarded: there is no lease until the log reaches it.
 	MinLeasePosition storage.Position
 }
@@ -64,8 +66,8 @@ func (c *ReplicaState) LocatePosition(position storage.Position) lineage.Relatio
 // ExtendLog appends next, the following committed entry, at the local time now.
 func (c *ReplicaState) ExtendLog(next *Entry, now clock.Instant) {
 	next.Membership, next.SeenAt, next.CommittedAt = c.GetCommittedMembership().applyEntry(next), now, now
-	if len(c.Intents) > 0 && c.Intents[0].Position == next.Position {
-		next.SeenAt = c.Intents[0].SeenAt
+	if first := c.Intents.GetFirst(); first != nil && first.Position == next.Position {
+		next.SeenAt = first.SeenAt
 	}
 	if last := c.Log.GetLast(); next.Term != last.Term {
 		c.Lineage = c.Lineage.AddTermEnd(last)

@@ -26,12 +26,12 @@ func TestErrorOfReadFastMakesNoReadWait(t *testing.T) {
 	holder := c.nodes[testVoterCount]
 	r, wall := holder.getReplica(), clock.Interval{Earliest: trueTime - bound, Latest: trueTime + bound}
 	holder.submitWrite(func([]byte, bool) {})
-	c.runUntil("an intent", func() bool { return len(r.state.Intents) > 0 })
+	c.runUntil("an intent", func() bool { return !r.state.Intents.IsEmpty() })
 	holder.engine.options.Clock = fixedClock{Elapsed: c.now, Wall: wall}
 	holder.engine.clock.quorum.SetEstimate(clock.Estimate{At: c.now, Causal: wall, Symmetric: wall})
 
 	for visibleAt, expected := range map[int64]bool{trueTime + 2*bound: true, trueTime + bound: false} {
-		r.state.Intents[0].VisibleAt, r.state.Intents[0].MaxWait = visibleAt, time.Second
+		r.state.Intents.GetFirst().VisibleAt, r.state.Intents.GetFirst().MaxWait = visibleAt, time.Second
 		_, isServed := holder.engine.ReadLocal(0, [][]byte{[]byte("counter")}, make([]storage.Record, 1), new([]byte))
 		require.Equal(t, expected, isServed, "visibleAt is %v ahead", time.Duration(visibleAt-trueTime))
 	}

@@ -129,8 +129,8 @@ func (e *Engine) getExpiryHorizon(v *lease.View) (horizon rangelog.Seal) {
 	for _, pending := range v.Entries {
 		addSeal(pending.GetSeal())
 	}
-	for index := range v.Intents {
-		addSeal(v.Intents[index].GetSeal())
+	for pending := range v.Intents.IterateForward() {
+		addSeal(pending.GetSeal())
 	}
 	if horizon.Until != 0 {
 		horizon.Until = min(horizon.Until, time.Duration(e.readExpiryTime().Latest).Milliseconds())

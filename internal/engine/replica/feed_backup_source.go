@@ -74,7 +74,7 @@ func (r *replica) updateBackupSource() {
 		r.writeHolderRecord(r.follower.backupSource, message.UnfollowKind)
 		r.follower.backupSource = nil
 	}
-	if r.follower.backupSource != nil || !isNeeded || len(r.state.Intents) == 0 || !r.canExtendLog() || r.getFeedLag() > e.timing.GetSilenceTimeout() {
+	if r.follower.backupSource != nil || !isNeeded || r.state.Intents.IsEmpty() || !r.canExtendLog() || r.getFeedLag() > e.timing.GetSilenceTimeout() {
 		return
 	}
 	if r.follower.backupSource = r.findFastestSource(); r.follower.backupSource != nil {

@@ -340,7 +340,7 @@ func (r *replica) checkFeedProgress() (isBehind bool) {
 	e := r.engine
 	// With every released entry in the log, an old intent waits for the voters, not for the feed, and blocks only its keys.
 	hasReleasedEntries := r.state.IsLoaded && r.state.IsCopyInEpoch() && r.state.ReleasedIndex <= r.state.Log.GetLastIndex()
-	if (len(r.voterSubscriptions) == 0 || !hasReleasedEntries) && len(r.state.Intents) > 0 && e.clock.now.Sub(r.state.Intents[0].SeenAt) > maxIntentAge {
+	if (len(r.voterSubscriptions) == 0 || !hasReleasedEntries) && !r.state.Intents.IsEmpty() && e.clock.now.Sub(r.state.Intents.GetFirst().SeenAt) > maxIntentAge {
 		r.discardIntents()
 	}
 	if len(r.voterSubscriptions) == 0 || hasReleasedEntries {

@@ -210,8 +210,8 @@ func (e *Engine) getScheduledRelayDeadline(when rangelog.Schedule, intentSeenAt 
 // findRelayDeadline returns the earliest deadline of the entries that the range lacks, or clock.Never.
 func (r *replica) findRelayDeadline() clock.Instant {
 	earliest, last := clock.Never, r.follower.tail.GetLast(r.state.Log.GetLast())
-	for index := range r.state.Intents {
-		if pending := &r.state.Intents[index]; last.IsBefore(pending.Position) {
+	for pending := range r.state.Intents.IterateForward() {
+		if last.IsBefore(pending.Position) {
 			deadline, needsCommit := r.getRelayDeadline(pending)
 			if earliest = min(earliest, deadline); needsCommit {
 				break

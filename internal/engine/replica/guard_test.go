@@ -140,5 +140,5 @@ func TestReplyPublishesItsIntents(t *testing.T) {
 			holder.engine.receiveLeaseMessage(holder.engine.getPeer(m.from), new(message.NewDecoder(m.payload, 1)))
 		}
 	}
-	require.Len(t, r.view.Load().Intents, 1)
+	require.Len(t, r.view.Load().Intents.GetLastRun(), 1)
 }

@@ -33,8 +33,8 @@ func (r *replica) checkInvariants() {
 		r.failInvariant("the visible position %+v is not in the committed log", r.state.Visible)
 	case r.state.DurableIndex > r.state.StoredIndex:
 		r.failInvariant("durableIndex %d exceeds storedIndex %d", r.state.DurableIndex, r.state.StoredIndex)
-	case len(r.state.Intents) > 0 && r.state.IsResolved(r.state.Intents[0].Position):
-		r.failInvariant("the intent at %+v is resolved by the committed position %+v", r.state.Intents[0].Position, last)
+	case !r.state.Intents.IsEmpty() && r.state.IsResolved(r.state.Intents.GetFirst().Position):
+		r.failInvariant("the intent at %+v is resolved by the committed position %+v", r.state.Intents.GetFirst().Position, last)
 	case r.lease != nil && (last.IsBefore(r.state.MinLeasePosition) || !r.state.IsCopyInEpoch()):
 		r.failInvariant("there is a lease at the committed position %+v, before %+v or epoch %d", last, r.state.MinLeasePosition, r.state.Epoch)
 	}

@@ -48,7 +48,7 @@ func (r *replica) recordIntent(from *peer, announced rangelog.Intent) {
 	if announced.Restriction != nil && announced.Restriction.Voters != nil {
 		r.requestReconciliation()
 	}
-	if len(r.state.Intents) > maxIntentCount {
+	if r.state.Intents.GetLength() > maxIntentCount {
 		r.discardIntents()
 	}
 	if r.voter != nil {

@@ -103,8 +103,8 @@ func (r *replica) findFirstUnreleased() (rangelog.Schedule, storage.Position) {
 			return next.Schedule, next.Position
 		}
 	}
-	for index := range r.state.Intents {
-		if next := &r.state.Intents[index]; next.VisibleAt != 0 {
+	for next := range r.state.Intents.IterateForward() {
+		if next.VisibleAt != 0 {
 			return next.Schedule, next.Position
 		}
 	}

@@ -82,7 +82,7 @@ func TestStalledFeedDiscardsOldIntents(t *testing.T) {
 	c.runFor(time.Second)
 	r := holders[0].engine.replicas[0].Load()
 	require.NotEmpty(t, r.state.Intents)
-	position := r.state.Intents[0].Position
+	position := r.state.Intents.GetFirst().Position
 	c.runFor(maxIntentAge + time.Second)
 	assert.Nil(t, r.lease)
 	assert.Empty(t, r.state.Intents)

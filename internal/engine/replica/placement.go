@@ -58,10 +58,8 @@ func (e *Engine) getNodeName(id topology.NodeID) string {
 func (r *replica) getKnownVoters() []topology.NodeID {
 	voters := append(make([]topology.NodeID, 0, 4*field.MaxVoterCount), r.engine.cluster.GetVoters(r.id)...)
 	voters = append(voters, r.getVoters()...)
-	for index := range r.state.Intents {
-		if restriction := r.state.Intents[index].Restriction; restriction != nil {
-			voters = append(voters, restriction.Voters...)
-		}
+	for pending := range r.state.RestrictingIntents.IterateForward() {
+		voters = append(voters, pending.Restriction.Voters...)
 	}
 	for index := range r.subscribers {
 		if holder := &r.subscribers[index]; holder.flags&message.IsVoterFlag != 0 {

@@ -66,7 +66,7 @@ func prefetchReplicas(replicas []*replica) {
 	for _, r := range replicas {
 		r.promises.PrefetchPromises()
 		cpucache.PrefetchTail(r.state.Log.Decoded, 8)
-		cpucache.PrefetchSlice(r.state.Intents[:min(len(r.state.Intents), 1)])
+		prefetchFirstIntents(r, 1)
 		cpucache.PrefetchSlice(r.waiters[:min(len(r.waiters), 1)])
 		cpucache.PrefetchStart(r.state.BaseMembership)
 		if v := r.voter; v != nil {
@@ -129,11 +129,11 @@ func prefetchRecipients(replicas []*replica, from *peer, channel transport.Chann
 		r.follower.tail.PrefetchSlots()
 		if v := r.voter; channel == transport.LeaseChannel {
 			cpucache.PrefetchSlice(r.voterSubscriptions)
-			cpucache.PrefetchTail(r.state.Intents, 1)
+			cpucache.PrefetchTail(r.state.Intents.GetLastRun(), 1)
 			r.promises.PrefetchPromises()
 		} else if channel == transport.FeedChannel {
 			cpucache.PrefetchTail(r.state.Log.Decoded, 0)
-			cpucache.PrefetchSlice(r.state.Intents[:min(len(r.state.Intents), 2)])
+			prefetchFirstIntents(r, 2)
 		} else if v != nil {
 			cpucache.PrefetchPrefix(v, unsafe.Offsetof(v.recovery))
 			cpucache.PrefetchStart(r.state.BaseMembership)
@@ -166,4 +166,9 @@ func prefetchSubscriber(replicas []*replica, subscriberIndex int) {
 			cpucache.PrefetchStart(r.voter)
 		}
 	}
+}
+
+func prefetchFirstIntents(r *replica, count int) {
+	run := r.state.Intents.GetLastRun()
+	cpucache.PrefetchSlice(run[:min(len(run), count)])
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
@@ -46,7 +45,7 @@ func (e *Engine) CreateStoreBarrier(rangeID topology.RangeID) StoreBarrier {
 			barrier.index = max(barrier.index, pending.Index)
 		}
 	}
-	for _, pending := range v.Intents {
+	for pending := range v.Intents.IterateForward() {
 		if pending.Keys.Count > 0 && pending.MayBeVisible(now) {
 			barrier.index = max(barrier.index, pending.Index)
 		}
@@ -65,7 +64,7 @@ func (b StoreBarrier) GetState() (isValid, isStored bool) {
 		return false, false
 	}
 	hasEntry := len(v.Entries) > 0 && v.StoredIndex < b.index
-	return true, !hasEntry && !slices.ContainsFunc(v.Intents, func(pending rangelog.Intent) bool { return pending.Index <= b.index })
+	return true, !hasEntry && !v.Intents.HasIndexUpTo(b.index)
 }
 
 // GetStoredIndex returns an index up to which the store has applied the log completely.

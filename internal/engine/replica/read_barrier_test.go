@@ -15,10 +15,10 @@ func TestStoreBarrierWithoutClockSourceIncludesScheduledWrite(t *testing.T) {
 	holder := c.nodes[testVoterCount]
 	r := holder.getReplica()
 	holder.submitWrite(func([]byte, bool) {})
-	c.runUntil("an intent", func() bool { return len(r.state.Intents) > 0 })
+	c.runUntil("an intent", func() bool { return !r.state.Intents.IsEmpty() })
 
 	const systemTime = int64(1.8e18)
-	r.state.Intents[0].VisibleAt, r.state.Intents[0].MaxWait = systemTime+int64(time.Second), time.Minute
+	r.state.Intents.GetFirst().VisibleAt, r.state.Intents.GetFirst().MaxWait = systemTime+int64(time.Second), time.Minute
 	holder.engine.clock.quorum.SetEstimate(clock.Estimate{At: c.now, Causal: clock.Interval{Earliest: systemTime, Latest: systemTime}, Symmetric: clock.Unbounded})
-	require.Equal(t, r.state.Intents[0].Index, holder.engine.CreateStoreBarrier(0).index)
+	require.Equal(t, r.state.Intents.GetFirst().Index, holder.engine.CreateStoreBarrier(0).index)
 }

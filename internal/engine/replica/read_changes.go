@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/changestream/changelog"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
@@ -49,7 +47,7 @@ func (e *Engine) OpenSnapshot(rangeID topology.RangeID, after storage.Position, 
 	}
 	relation := r.state.LocatePosition(after)
 	// The reader's position was visible before this call, so with a lease it is committed or announced here (rule R3).
-	isAnnounced := slices.ContainsFunc(r.state.Intents, func(known rangelog.Intent) bool { return known.Position == after })
+	isAnnounced := r.state.Intents.HasPosition(after)
 	isReplaced := relation == lineage.Conflicting || relation == lineage.Ahead && !isAnnounced
 	if isReplaced || after.Index > r.state.Visible.Index {
 		done(Snapshot{Range: rangeID, IsReplaced: isReplaced})

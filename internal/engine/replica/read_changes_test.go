@@ -15,10 +15,10 @@ func TestSnapshotTellsALaterPositionFromAnotherHistory(t *testing.T) {
 	holder := c.nodes[testVoterCount]
 	r := holder.getReplica()
 	holder.submitWrite(func([]byte, bool) {})
-	c.runUntil("an intent", func() bool { return len(r.state.Intents) > 0 })
+	c.runUntil("an intent", func() bool { return !r.state.Intents.IsEmpty() })
 	wall := clock.Interval{Earliest: 1.8e18, Latest: 1.8e18}
 	holder.engine.clock.quorum.SetEstimate(clock.Estimate{At: c.now, Causal: wall, Symmetric: wall})
-	announced := r.state.Intents[0].Position
+	announced := r.state.Intents.GetFirst().Position
 	for position, expected := range map[storage.Position]bool{
 		announced: false,
 		{Term: announced.Term + 1, Index: r.state.Visible.Index}:                true,

@@ -99,7 +99,7 @@ func (e *Engine) readUnderLease(getRecord recordGetter, rangeID topology.RangeID
 	visibleIndex := v.VisibleIndex
 	var scratch [8]rangelog.KeyHash
 	hashes := scratch[:0]
-	if len(v.Entries) > 0 || len(v.Intents) > 0 {
+	if len(v.Entries) > 0 || !v.Intents.IsEmpty() {
 		hashes, visibleIndex = rangelog.AppendKeyHashes(hashes, keys), v.GetVisibleIndex(times.Visibility)
 		if v.FindBlocker(hashes, visibleIndex, times.Visibility).Index != 0 {
 			// ReadFast widens the quorum estimate by its ElapsedError, which must not be what makes a read wait.

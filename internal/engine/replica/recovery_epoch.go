@@ -97,7 +97,8 @@ func (r *replica) enterEpoch(epoch lineage.Epoch, ancestry lineage.Ancestry) {
 	r.state.ReleasedIndex, r.announcedRelease, r.sampledIndex = r.state.Visible.Index, 0, r.state.Visible.Index
 	r.promises = lease.PromiseTable{}
 	r.promiser.EnterEpoch()
-	r.state.Intents, r.digests, r.state.MinLeasePosition = nil, nil, storage.Position{Term: epoch.GetFirstTerm()}
+	r.state.ClearIntents()
+	r.digests, r.state.MinLeasePosition = nil, storage.Position{Term: epoch.GetFirstTerm()}
 	r.abandonWrites()
 	for len(r.waiters) > 0 {
 		r.waiters[0].fail("the key's range entered a new epoch")

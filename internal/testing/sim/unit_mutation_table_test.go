@@ -17,7 +17,7 @@ var unitMutations = map[string][]mutation{
 	"TestEvaluateExpiration": {
 		{"r10-absent-by-latest", "core/lease/expiry.go", "record.ExpiresAt <= startedAt.earliest", "record.ExpiresAt <= startedAt.horizon"},
 		{"r10-present-by-start-time", "core/lease/expiry.go", "time.Duration(readClock().Latest).Milliseconds()", "startedAt.horizon"},
-		{"r10-unbounded-clock-ignores-intents", "core/lease/expiry.go", "v.Intents[index].SealedUntil", "0*v.Intents[index].SealedUntil"},
+		{"r10-unbounded-clock-ignores-intents", "core/lease/expiry.go", "announced.SealedUntil", "0*announced.SealedUntil"},
 		{"r10-unbounded-clock-ignores-entries", "core/lease/expiry.go", "pending.SealedUntil", "0*pending.SealedUntil"},
 	},
 	"TestRoundWaitsForLongestCandidacy": {
@@ -76,9 +76,9 @@ var unitMutations = map[string][]mutation{
 		{"r9-skip-on-half", "core/lease/promise_table.go", "rangelog.GetMajority(len(voters))-1", "(len(voters)-1)/2"},
 		{"r9-pairs-merged", "core/lease/promise_table.go", "} else if p.VisibleAt >", "}\nif p.VisibleAt >"},
 		{"r9-skip-during-committed-change", "core/lease/promise_table.go", "findLastVoterChange(c, c.Log.GetLastIndex()) != 0", "false"},
-		{"r9-skip-during-announced-change", "core/lease/promise_table.go", "i.Restriction.Voters != nil", "false"},
+		{"r9-skip-during-announced-change", "core/lease/promise_table.go", "pending.Restriction.Voters != nil", "false"},
 		{"r9-majority-survives-snapshot", "core/lease/promise_table.go", "t.Postponement, t.isChanged = Postponement{}, true", ""},
-		{"r9-skip-ends-search", "core/lease/view.go", "index >= 0; index--", "index >= 0; index-- {\nif v.IsPostponed(v.Intents[index].Index, v.Intents[index].Schedule, now) {\nreturn storage.Position{}\n}\n}\nfor index := len(v.Intents) - 1; index >= 0; index--"},
+		{"r9-skip-ends-search", "core/lease/view.go", "v.Intents.IterateBackward() {", "v.Intents.IterateBackward() {\nif v.IsPostponed(pending.Index, pending.Schedule, now) {\nreturn storage.Position{}\n}\n}\nfor pending := range v.Intents.IterateBackward() {"},
 		{"r9-reader-shows-without-promises", "core/lease/view.go", "!v.IsShowable(next) || ", ""},
 	},
 	"TestWaitingReadIsRepeatedOnlyWithLease": {
