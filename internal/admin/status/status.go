@@ -98,6 +98,8 @@ type Protocol struct {
 	ClockBoundMs   float64 `json:"clock_bound_ms"` // Negative if the clock is unbounded.
 	// ClockOffsetMs is by how much the node's own time is ahead of the voters', or zero if that is unknown.
 	ClockOffsetMs float64 `json:"clock_offset_ms"`
+	// MaxClockOffsetMs is the most by which the voters' time may differ from the node's own, or zero if that is unknown.
+	MaxClockOffsetMs float64 `json:"max_clock_offset_ms"`
 	// IsClockDisputed is set while the error bounds do not explain ClockOffsetMs.
 	IsClockDisputed bool `json:"is_clock_disputed"`
 	// HasClockSource is set while the node's clock source reports an error bound.

@@ -106,6 +106,17 @@ func (e *Estimate) GetTimes(reading *Reading) Times {
 	return times
 }
 
+// GetMaxOffset returns by how much the quorum estimate extends beyond the node's own time, or zero if either is unknown. Unlike the
+// results of CompareClock, it is also high while the voters that answer disagree among themselves.
+func (e *Estimate) GetMaxOffset(reading Reading) time.Duration {
+	causal, symmetric := e.getIntervals(&reading)
+	own, reference := reading.GetOwnTime(), symmetric.intersect(causal)
+	if !own.IsBounded() || !reference.IsBounded() {
+		return 0
+	}
+	return time.Duration(max(own.Earliest-reference.Earliest, reference.Latest-own.Latest, 0))
+}
+
 // CompareClock returns by how much the node's own time is ahead of the quorum estimate, and the distance between the two
 // intervals, which is zero if they overlap. Both are zero if either time is unknown.
 func (e *Estimate) CompareClock(reading Reading) (offset, gap time.Duration) {

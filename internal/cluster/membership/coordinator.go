@@ -249,7 +249,7 @@ func (r *Record) MeasureProgress(statuses Statuses) Progress {
 			progress.WaitingFor = append(progress.WaitingFor, node.Name+" "+reason)
 		}
 	}
-	if err := checkQuorums(r.Cluster, r.Cluster.ListChangedKeyspaces(r.Change.Origin, r.Change.Target), 0, func(id topology.NodeID) bool { return statuses[id] == nil }); err != nil {
+	if err := checkQuorums(r.Cluster, r.Cluster.ListChangedKeyspaces(r.Change.Origin, r.Change.Target), 0, statuses.isSilent); err != nil {
 		progress.WaitingFor = append(progress.WaitingFor, err.Error())
 	} else if voter := r.findSilentVoter(statuses); voter != nil && len(progress.WaitingFor) > 0 && r.Change.Step == topology.StepSwitch {
 		reason := " does not answer, so its ranges keep their old voters; start or replace it"
@@ -261,6 +261,12 @@ func (r *Record) MeasureProgress(statuses Statuses) Progress {
 	if r.isNextSoleVoterUnknown(statuses) {
 		progress.WaitingFor = append(progress.WaitingFor, "no non-voter site knows the next sole voter, so a later leasekv recover could miss it; start a node at one of them")
 	}
+	// takeStep reports an error of GetNextStep.
+	if next, _, _ := r.Cluster.GetNextStep(r.Change.Target); next != nil && len(progress.WaitingFor) == 0 {
+		if err := r.checkStep(next, statuses, statuses.isSilent); err != nil {
+			progress.WaitingFor = []string{err.Error()}
+		}
+	}
 	return progress
 }
 
@@ -269,7 +275,7 @@ func (r *Record) MeasureProgress(statuses Statuses) Progress {
 func (r *Record) findSilentVoter(statuses Statuses) *topology.Node {
 	for rangeID := range topology.RangeID(r.Cluster.CountAllRanges()) {
 		voters := r.Cluster.GetVoters(rangeID)
-		if silentIndex := slices.IndexFunc(voters, func(id topology.NodeID) bool { return statuses[id] == nil }); silentIndex >= 0 &&
+		if silentIndex := slices.IndexFunc(voters, statuses.isSilent); silentIndex >= 0 &&
 			!slices.Equal(voters, r.Change.Origin.GetVoters(rangeID)) {
 			return r.Cluster.GetNode(voters[silentIndex])
 		}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/leasekv/leasekv/internal/admin/status"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/core/rangelog"
 )
 
 // streak is a condition, and the time for which every sample has shown it.
@@ -60,6 +59,7 @@ func isServing(state *status.Node) bool {
 	return state != nil && state.ClusterID != "" && state.CheckServing() == nil
 }
 
+// isFitToVote selects the standbys that are worth proposing. checkStep decides.
 func isFitToVote(state *status.Node) bool {
 	return state != nil && state.CheckReady() == nil && !state.IsPausing && state.DiskProbeMs <= status.SlowSyncMs &&
 		(state.Shortage == nil || state.Shortage.Kind == status.CapacityLow)
@@ -153,29 +153,4 @@ func (o *observations) listDueMoves(cluster *topology.Cluster, delay time.Durati
 	return moves, obstacle
 }
 
-// checkAvailability returns an error if a range has no majority, or would tolerate fewer failures during move than before.
-func (o *observations) checkAvailability(cluster *topology.Cluster, move VoterMove, statuses Statuses) error {
-	if err := checkQuorums(cluster, []topology.KeyspaceID{topology.GlobalKeyspace}, 0, func(id topology.NodeID) bool { return o.nodes[id].silence.isActive }); err != nil {
-		return err
-	}
-	// Until a move ends, neither of its sites counts toward the site lease (rule R12).
-	var confirmerCount, silentCount int
-	for _, site := range cluster.Sites {
-		mayVote := site.IsVoter || site.Name == move.To || o.movement.isActive && cluster.FindReplacement(site.Name) != nil
-		lacksCopy := slices.ContainsFunc(cluster.HolderIntervals[site.Name], func(interval topology.HolderInterval) bool {
-			return !slices.ContainsFunc(interval.Nodes, func(id topology.NodeID) bool { return isServing(statuses[id]) })
-		})
-		if o.hasSilentVoter(cluster, site.Name, 0) {
-			silentCount++
-		} else if !mayVote && !lacksCopy && len(cluster.HolderIntervals[site.Name]) > 0 {
-			confirmerCount++
-		}
-	}
-	// The lease needs those sites only once a voter has failed.
-	layout := cluster.BuildSiteLayout()
-	spareCount := max(layout.VoterCount-rangelog.GetMajority(layout.VoterCount)-max(silentCount, 1), 0)
-	if quorum := layout.GetSiteQuorum(); quorum > 0 && confirmerCount < quorum+spareCount {
-		return fmt.Errorf("%d other non-voter sites serve, and the voters need %d during the move", confirmerCount, quorum+spareCount)
-	}
-	return nil
-}
+func (o *observations) isSilent(id topology.NodeID) bool { return o.nodes[id].silence.isActive }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/admin/status"
@@ -22,6 +21,8 @@ const restartAdvice = "restart the voters under their IDs instead, with empty di
 
 // Statuses has the status of each node that answered.
 type Statuses map[topology.NodeID]*status.Node
+
+func (s Statuses) isSilent(id topology.NodeID) bool { return s[id] == nil }
 
 // Request is something that an operator asks for.
 type Request struct {
@@ -43,12 +44,8 @@ func NewChange(command string, getTarget func(*topology.Cluster) (*topology.Clus
 		if err != nil {
 			return nil, err
 		}
-		keyspaces := current.ListChangedKeyspaces(target)
-		if err := errors.Join(checkAddresses(target), checkQuorums(current, keyspaces, 0, isDown)); err != nil {
+		if err := errors.Join(checkAddresses(target), record.checkStep(target, statuses, isDown)); err != nil {
 			return nil, err
-		}
-		if err := checkQuorums(target, keyspaces, 0, isDown); err != nil {
-			return nil, fmt.Errorf("after the change, %w", err)
 		}
 		required := current.ListGainingNodes(target)
 		if index := slices.IndexFunc(required, isDown); index >= 0 {
@@ -126,9 +123,12 @@ func NewAbort() Request {
 			return nil, errors.New("the change is at its last step, which removes nodes and sites and cannot be undone; finish it with leasekv node resume")
 		}
 		required := record.Cluster.ListGainingNodes(change.Origin)
-		if index := slices.IndexFunc(required, func(id topology.NodeID) bool { return statuses[id] == nil }); index >= 0 {
+		if index := slices.IndexFunc(required, statuses.isSilent); index >= 0 {
 			return nil, fmt.Errorf("node %s would get its ranges or votes back but does not answer; start or replace it first, or finish the change with leasekv node resume",
 				change.Origin.GetNode(required[index]).Name)
+		}
+		if err := record.checkStep(change.Origin, statuses, statuses.isSilent); err != nil {
+			return nil, err
 		}
 		record.endRequests("was aborted by leasekv node abort, which undoes everything but the replacement of a node", RequestState.isPending)
 		return record.redirectChange(change.Origin, required)
@@ -154,7 +154,7 @@ func NewReplacement(command, name string, update func(*topology.Node)) Request {
 			return nil, fmt.Errorf("node %s is being removed, which does not wait for it; run leasekv node resume", name)
 		}
 		// Only the old ID, restarted even with an empty disk, can complete a quorum that has been lost (rule R6).
-		if err := checkQuorums(current, current.ListKeyspaceIDs(), old.ID, func(id topology.NodeID) bool { return statuses[id] == nil }); err != nil {
+		if err := checkQuorums(current, current.ListKeyspaceIDs(), old.ID, statuses.isSilent); err != nil {
 			return nil, fmt.Errorf("%w; %s", err, restartAdvice)
 		}
 		replacement := *old
@@ -178,24 +178,6 @@ func NewReplacement(command, name string, update func(*topology.Node)) Request {
 		record.Change = &change
 		return &record, errors.Join(checkAddresses(record.Cluster), checkAddresses(change.Target))
 	}}
-}
-
-// checkQuorums returns an error if a range of keyspaces lacks a majority of voters that are up. If voter is not zero,
-// it checks only the ranges of that node.
-func checkQuorums(cluster *topology.Cluster, keyspaces []topology.KeyspaceID, voter topology.NodeID, isDown func(topology.NodeID) bool) error {
-	for rangeID := range cluster.IterateRanges(keyspaces...) {
-		voters := cluster.GetVoters(rangeID)
-		var downNames []string
-		for _, id := range voters {
-			if isDown(id) {
-				downNames = append(downNames, cluster.GetNode(id).Name)
-			}
-		}
-		if 2*len(downNames) >= len(voters) && (voter == 0 || slices.Contains(voters, voter)) {
-			return fmt.Errorf("%s has no quorum: %d of its %d voters do not answer (%s)", cluster.DescribeRange(rangeID), len(downNames), len(voters), strings.Join(downNames, ", "))
-		}
-	}
-	return nil
 }
 
 func checkAddresses(cluster *topology.Cluster) error {

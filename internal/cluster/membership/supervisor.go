@@ -80,7 +80,10 @@ func (s *Supervisor) writeFirstMove(ctx context.Context, cluster *topology.Clust
 	var firstErr error
 	for _, move := range moves {
 		next, err := record.applyVoterMove(move, statuses)
-		if err = cmp.Or(err, s.observations.checkAvailability(cluster, move, statuses)); err == nil {
+		if err == nil {
+			err = record.checkStep(next.Cluster, statuses, s.observations.isSilent)
+		}
+		if err == nil {
 			return move, s.Nodes.WriteRecord(ctx, record.linkSuccessor(next))
 		}
 		firstErr = cmp.Or(firstErr, fmt.Errorf("the voter role cannot move from %s to %s: %w", move.From, move.To, err))

@@ -84,6 +84,11 @@ func (e *Estimator) GetOffset(reading clock.Reading) time.Duration {
 	return offset
 }
 
+// GetMaxOffset is clock.Estimate.GetMaxOffset of the published estimate.
+func (e *Estimator) GetMaxOffset(reading clock.Reading) time.Duration {
+	return e.estimate.Load().GetMaxOffset(reading)
+}
+
 // UpdateDispute compares reading with the estimate, and reports whether the result of IsDisputed has changed.
 func (e *Estimator) UpdateDispute(reading clock.Reading) (hasChanged bool) {
 	_, gap := e.estimate.Load().CompareClock(reading)

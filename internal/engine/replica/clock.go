@@ -125,6 +125,7 @@ func (e *Engine) hasStableBound() bool {
 
 func (e *Engine) addClockToStatus(result *status.Protocol) {
 	result.ClockBoundMs, result.ClockOffsetMs = -1, convertToMilliseconds(e.clock.quorum.GetOffset(e.clock.reading))
+	result.MaxClockOffsetMs = convertToMilliseconds(e.clock.quorum.GetMaxOffset(e.clock.reading))
 	result.HasClockSource, result.IsClockDisputed = e.clock.reading.Wall.IsBounded(), e.clock.quorum.IsDisputed()
 	if e.clock.wall.IsBounded() {
 		result.ClockBoundMs = convertToMilliseconds(e.clock.wall.GetWidth() / 2)
