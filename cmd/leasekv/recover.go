@@ -32,7 +32,7 @@ type recoverCommand struct {
 	Destroyed         []string      `xor:"destroyed" placeholder:"NODE|SITE|ID" help:"Remove these nodes, which will never run again. An ID names a node that was replaced or removed. Refused while any node hears from one."`
 	Absent            []string      `placeholder:"NODE|SITE" help:"Resume without these nodes, which do not answer and stay members. Pass it only with the current configuration file."`
 	Keyspaces         []string      `name:"keyspace" placeholder:"NAME" help:"Cover only these keyspaces, of which global has the keys without a prefix (default: all)."`
-	AssumesPoweredOff bool          `name:"assume-powered-off" help:"Resume even if too few sites answer to stop the destroyed voters. If those still run, they serve stale reads and lose writes."`
+	AssumesPoweredOff bool          `name:"assume-powered-off" help:"Confirm that the voters that do not answer are powered off, which is required if they may be a majority. If they still run, they serve stale reads and lose writes."`
 	IsJSON            bool          `name:"json" help:"Print the report as JSON, and the progress on standard error."`
 	Timeout           time.Duration `default:"5s" help:"How long to wait for each answer of a node."`
 }
@@ -184,10 +184,8 @@ func (r *recoveryRun) removeDestroyedNodes(fileCluster *topology.Cluster) error 
 	if err != nil {
 		return fmt.Errorf("--destroyed: %w", err)
 	}
-	for _, id := range cluster.ListChangedKeyspaces(next) {
-		if err := r.checkFencing(cluster.SelectKeyspace(id), id); err != nil {
-			return err
-		}
+	if err := r.checkUnfencedVoters(next); err != nil {
+		return err
 	}
 	r.client.Cluster = next.StampAfter(cluster, time.Now())
 	fmt.Fprintf(r.textOutput, "Without %s, the voter sites are %s.\n", formatShortList(r.names.listNames(destroyed)), formatShortList(listVoterSites(next)))
@@ -197,19 +195,15 @@ func (r *recoveryRun) removeDestroyedNodes(fileCluster *topology.Cluster) error 
 	return nil
 }
 
-// checkFencing precedes the removal of the destroyed nodes. If those are the serving side of a partition, even a refused
-// recovery would otherwise stop them permanently when the partition ends.
-func (r *recoveryRun) checkFencing(cluster *topology.Cluster, keyspace topology.KeyspaceID) error {
-	var voterSets [][]topology.NodeID
-	for rangeID := range cluster.IterateRanges(keyspace) {
-		voterSets = append(voterSets, cluster.GetVoters(rangeID))
-	}
-	mayLackVoterChange := cluster.HasStandbys() && !forcedrecovery.KnowsLatestVoters(cluster, r.client.ListCopies())
-	fencing := forcedrecovery.PlanFencing(cluster, slices.CompactFunc(voterSets, slices.Equal), mayLackVoterChange, func(id topology.NodeID) bool { return r.client.Errors[id] == nil })
-	if len(fencing.UnfencedConfirmers) == 0 || r.AssumesPoweredOff || r.getMode() == forcedrecovery.ReportOnly {
+// checkUnfencedVoters precedes the replacement of the client's configuration by next.
+func (r *recoveryRun) checkUnfencedVoters(next *topology.Cluster) error {
+	if r.AssumesPoweredOff || r.getMode() == forcedrecovery.ReportOnly {
 		return nil
 	}
-	return fmt.Errorf("nothing was changed: %s", describeUnfencedConfirmers(r.names.listNames(fencing.UnfencedConfirmers)))
+	if unfenced := forcedrecovery.ListUnfencedVoters(r.client.Cluster, next, r.client.ListCopies()); len(unfenced) > 0 {
+		return fmt.Errorf("nothing was changed: %s", describeUnfencedVoters(r.names.listNames(unfenced)))
+	}
+	return nil
 }
 
 // failureDetectionTime lets the nodes notice a peer that failed just before the command started.
@@ -272,7 +266,7 @@ func (r *recoveryRun) buildReport(plans []forcedrecovery.Plan) recoveryReport {
 		}
 	}
 	if r.AssumesPoweredOff {
-		report.UnfencedConfirmers = nil
+		report.UnfencedVoters = nil
 	}
 	return report
 }
@@ -329,9 +323,6 @@ func (r *recoveryRun) explainError(err error) error {
 		return fmt.Errorf("%s, and %w; start every node that still has its disk, or resume the ranges with --accept-data-loss", blocked, err)
 	case errors.Is(err, forcedrecovery.ErrTooFewLogs):
 		return fmt.Errorf("%s, and %w; start every node that still has its disk, or resume the ranges with %s", blocked, err, noRestoreRemedy)
-	case errors.Is(err, forcedrecovery.ErrNoSiteLease):
-		return fmt.Errorf("%d of %d ranges do not serve, because %w; start or reconnect %s, or remove those that will never run again "+
-			"with --accept-data-loss --destroyed", r.report.PendingRangeCount, r.report.RangeCount, err, formatShortList(r.report.UnreachableNodes))
 	case errors.Is(err, forcedrecovery.ErrUnknownMember):
 		return fmt.Errorf("%s, and %w, so later voters may serve them; run the command with the current cluster.toml, "+
 			"or stop the nodes that it lacks permanently and wait for ten lease periods", blocked, err)

@@ -37,16 +37,16 @@ type recoveryReport struct {
 	BlockedKeyspaces []string `json:"blocked_keyspaces,omitempty"`
 	OmittedKeyspaces []string `json:"omitted_keyspaces,omitempty"`
 
-	UnreachableNodes   []string              `json:"unreachable_nodes,omitempty"`
-	MissingNodes       []string              `json:"missing_nodes,omitempty"`       // See forcedrecovery.Plan.MissingNodes.
-	UnconfirmedNodes   []string              `json:"unconfirmed_nodes,omitempty"`   // See forcedrecovery.Plan.UnconfirmedNodes.
-	UnfencedConfirmers []string              `json:"unfenced_confirmers,omitempty"` // See forcedrecovery.Fencing.
-	PartitionedNodes   []string              `json:"partitioned_nodes,omitempty"`   // See forcedrecovery.Plan.IsPartitioned.
-	Conflicts          []*blockedGroup       `json:"conflicts,omitempty"`           // See forcedrecovery.Plan.Conflict.
-	UnreadyNodes       []string              `json:"unready_nodes,omitempty"`
-	Causes             []*blockedGroup       `json:"causes,omitempty"`
-	Nodes              []*copySummary        `json:"nodes,omitempty"`
-	Ranges             []forcedrecovery.Plan `json:"ranges,omitempty"`
+	UnreachableNodes []string              `json:"unreachable_nodes,omitempty"`
+	MissingNodes     []string              `json:"missing_nodes,omitempty"`     // See forcedrecovery.Plan.MissingNodes.
+	UnconfirmedNodes []string              `json:"unconfirmed_nodes,omitempty"` // See forcedrecovery.Plan.UnconfirmedNodes.
+	UnfencedVoters   []string              `json:"unfenced_voters,omitempty"`   // See forcedrecovery.Plan.UnfencedVoters.
+	PartitionedNodes []string              `json:"partitioned_nodes,omitempty"` // See forcedrecovery.Plan.IsPartitioned.
+	Conflicts        []*blockedGroup       `json:"conflicts,omitempty"`         // See forcedrecovery.Plan.Conflict.
+	UnreadyNodes     []string              `json:"unready_nodes,omitempty"`
+	Causes           []*blockedGroup       `json:"causes,omitempty"`
+	Nodes            []*copySummary        `json:"nodes,omitempty"`
+	Ranges           []forcedrecovery.Plan `json:"ranges,omitempty"`
 }
 
 // blockedGroup has the ranges with one cause.
@@ -88,7 +88,7 @@ func buildRecoveryReport(cluster *topology.Cluster, names nodeNames, plans []for
 			}
 		}
 		r.Causes, missing = addToGroup(r.Causes, cause, plan.Range), append(missing, plan.MissingNodes...)
-		unconfirmed, unfenced = append(unconfirmed, plan.UnconfirmedNodes...), append(unfenced, plan.UnfencedConfirmers...)
+		unconfirmed, unfenced = append(unconfirmed, plan.UnconfirmedNodes...), append(unfenced, plan.UnfencedVoters...)
 		if len(plan.Conflict) > 0 {
 			r.Conflicts = addToGroup(r.Conflicts, describeConflict(names, plan.Conflict), plan.Range)
 		}
@@ -107,7 +107,7 @@ func buildRecoveryReport(cluster *topology.Cluster, names nodeNames, plans []for
 			r.UncertainRangeCount++
 		}
 	}
-	r.UnconfirmedNodes, r.UnfencedConfirmers = names.listNames(unconfirmed), names.listNames(unfenced)
+	r.UnconfirmedNodes, r.UnfencedVoters = names.listNames(unconfirmed), names.listNames(unfenced)
 	r.MissingNodes, r.PartitionedNodes = names.listNames(missing), names.listNames(partitioned)
 	slices.SortStableFunc(r.Causes, func(left, right *blockedGroup) int { return len(right.Ranges) - len(left.Ranges) })
 	return r
@@ -216,8 +216,8 @@ func (r *recoveryReport) describeRefusal() string {
 	case len(r.UnconfirmedNodes) > 0:
 		return fmt.Sprintf("%v; start %s, or verify that cluster.toml is from the last membership command and name those nodes or their sites with --absent",
 			forcedrecovery.ErrUnconfirmedVoters, formatShortList(r.UnconfirmedNodes))
-	case len(r.UnfencedConfirmers) > 0:
-		return describeUnfencedConfirmers(r.UnfencedConfirmers)
+	case len(r.UnfencedVoters) > 0:
+		return describeUnfencedVoters(r.UnfencedVoters)
 	case len(r.Conflicts) > 0:
 		return "their copies have conflicting histories, and the voters do not decide between them; name a node of the right one with --keep"
 	case len(r.PartitionedNodes) > 0:
@@ -228,9 +228,9 @@ func (r *recoveryReport) describeRefusal() string {
 	}
 }
 
-func describeUnfencedConfirmers(names []string) string {
-	return fmt.Sprintf("%v, because this command needs one voter and half of the non-voter sites to stop them; start or reconnect enough of %s, "+
-		"or verify that those voters are powered off and add --assume-powered-off", forcedrecovery.ErrUnfencedVoters, formatShortList(names))
+func describeUnfencedVoters(names []string) string {
+	return fmt.Sprintf("%v; start or reconnect %s, or verify that they are powered off and add --assume-powered-off",
+		forcedrecovery.ErrUnfencedVoters, formatShortList(names))
 }
 
 // formatRanges joins consecutive IDs, as in "0-3, 7".

@@ -1,15 +1,12 @@
 package main
 
 import (
-	"fmt"
-	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/admin"
 	"github.com/leasekv/leasekv/internal/admin/status"
-	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
@@ -46,22 +43,4 @@ func TestReplacedNodeIsDeclaredDestroyedByItsID(t *testing.T) {
 	stored, err := topology.Decode(cluster.Encode())
 	require.NoError(t, err)
 	require.Equal(t, []topology.NodeID{1}, stored.DestroyedNodeIDs)
-}
-
-func TestSmallerSideOfAPartitionRemovesNoNode(t *testing.T) {
-	file, silent := config.NewFile(), map[topology.NodeID]error{}
-	for index := range 7 {
-		name := fmt.Sprint("site", index)
-		file.AddSite(topology.Site{Name: name, Region: name, IsVoter: index < 3}, []string{"host"}, config.NewPorts(defaultClientPort))
-	}
-	configuration, err := file.Build()
-	require.NoError(t, err)
-	r := &recoveryRun{recoverCommand: &recoverCommand{AcceptsDataLoss: true}, client: &admin.RecoveryClient{Cluster: configuration.Cluster, Errors: silent}}
-	for _, id := range []topology.NodeID{1, 2, 4, 5, 6} {
-		require.NoError(t, r.checkFencing(configuration.Cluster, topology.GlobalKeyspace))
-		silent[id] = io.EOF
-	}
-	require.ErrorContains(t, r.checkFencing(configuration.Cluster, topology.GlobalKeyspace), "--assume-powered-off")
-	r.AssumesPoweredOff = true
-	require.NoError(t, r.checkFencing(configuration.Cluster, topology.GlobalKeyspace))
 }

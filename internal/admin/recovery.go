@@ -16,7 +16,7 @@ import (
 
 // The routes of leasekv recover.
 const (
-	StoreClusterPath = ClusterPath + "?" + previousRecoveryParameter + "&" + currentRecoveryParameter
+	StoreClusterPath = ClusterPath + "?" + earlierRecoveryParameters + "&" + currentRecoveryParameter
 	CopiesPath       = "/recovery/copies"
 	FencesPath       = "/recovery/fences"
 	ResumptionsPath  = "/recovery/resumptions"
@@ -24,8 +24,8 @@ const (
 
 // The first request that changes a node names the wire versions whose checks the command has. A node requires its own.
 const (
-	previousRecoveryParameter = "version8"
-	currentRecoveryParameter  = "version9"
+	earlierRecoveryParameters = "version8&version9"
+	currentRecoveryParameter  = "version10"
 )
 
 // RefuseOlderRecovery wraps the route of DistributeCluster. An older leasekv recover cannot read this node's copies, or
@@ -34,7 +34,7 @@ func RefuseOlderRecovery(route Route) Route {
 	handler := route.Handler
 	route.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Header.Values(deploymentHeader) != nil && !request.URL.Query().Has(currentRecoveryParameter) {
-			writeResult(writer, errors.New("this node runs a newer release; run leasekv recover from that release"), http.StatusConflict)
+			writeResult(writer, errors.New("this node runs a newer release; run the leasekv command of that release"), http.StatusConflict)
 			return
 		}
 		handler.ServeHTTP(writer, request)

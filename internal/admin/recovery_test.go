@@ -34,14 +34,16 @@ func TestOlderRecoveryIsRefused(t *testing.T) {
 	startServers(nodes)
 	client := &RecoveryClient{Context: t.Context(), Cluster: configuration.Cluster, Timeout: time.Minute, Connector: NewToolConnector(configuration)}
 	require.NoError(t, client.DistributeCluster())
-	for _, olderPath := range []string{"/cluster", "/cluster?version8"} {
+	for _, olderPath := range []string{"/cluster", "/cluster?version8", "/cluster?version8&version9"} {
 		err := client.Connector.CallNode(t.Context(), &client.Cluster.Nodes[0], time.Minute, http.MethodPut, olderPath, client.Cluster, nil)
 		require.ErrorContains(t, err, "newer release", olderPath)
 	}
 }
 
-func TestRecoveryHasTheParameterThatWireVersion8Requires(t *testing.T) {
-	require.True(t, httptest.NewRequest(http.MethodPut, StoreClusterPath, nil).URL.Query().Has("version8"))
+func TestRecoveryHasTheParametersThatEarlierReleasesRequire(t *testing.T) {
+	for _, parameter := range []string{"version8", "version9"} {
+		require.True(t, httptest.NewRequest(http.MethodPut, StoreClusterPath, nil).URL.Query().Has(parameter), parameter)
+	}
 }
 
 // The command repeats a request with a certificate only if it receives the refusal.

@@ -102,10 +102,8 @@ var (
 	ErrMissingNodes = errors.New("too few voters or copies answer")
 	// ErrUnconfirmedVoters means that a plan has UnconfirmedNodes.
 	ErrUnconfirmedVoters = errors.New("the voter roles may have moved without the knowledge of the nodes that answer")
-	// ErrUnfencedVoters means that a plan has UnfencedConfirmers.
-	ErrUnfencedVoters = errors.New("the voters that do not answer would keep serving if they still run")
-	// ErrNoSiteLease means that a range is not blocked, and the nodes that answer cannot give its voters a site lease.
-	ErrNoSiteLease = errors.New("neither every voter nor over half of the non-voter sites answer")
+	// ErrUnfencedVoters means that a plan has UnfencedVoters.
+	ErrUnfencedVoters = errors.New("the nodes that do not answer may be a majority of the voters, and would keep serving if they still run")
 	// ErrConflict means that a plan has a Conflict.
 	ErrConflict = errors.New("the copies have conflicting histories")
 	// ErrPartitioned means that a plan has IsPartitioned.
@@ -140,9 +138,6 @@ func (c *Coordinator) Run() (result Result, err error) {
 		}
 		if err != nil || len(result.Blocked)+result.PendingCount == 0 {
 			return result, err
-		}
-		if len(result.Blocked) == 0 && c.lacksConfirmers() {
-			return result, ErrNoSiteLease
 		}
 	}
 	return result, fmt.Errorf("%d of %d ranges do not serve yet, which leasekv status follows", len(result.Blocked)+result.PendingCount, c.CountRanges())
@@ -179,7 +174,7 @@ func (c *Coordinator) checkPlans(plans []Plan) error {
 			return ErrMissingNodes
 		case len(plan.UnconfirmedNodes) > 0:
 			return ErrUnconfirmedVoters
-		case len(plan.UnfencedConfirmers) > 0 && !c.AssumesPoweredOff:
+		case len(plan.UnfencedVoters) > 0 && !c.AssumesPoweredOff:
 			return ErrUnfencedVoters
 		case len(plan.Conflict) > 0:
 			return ErrConflict
@@ -309,9 +304,6 @@ func (c *Coordinator) resumeRanges(result *Result) error {
 	plans := slices.DeleteFunc(slices.Clone(result.Blocked), func(plan Plan) bool {
 		return 2*len(plan.listAcceptors()) <= len(plan.Voters) || plan.isPreempted(plan.Copies)
 	})
-	if err := c.waitForSiteLeases(plans); err != nil {
-		return err
-	}
 	resumptions := map[topology.NodeID][]Resumption{}
 	timeout := 30 * c.LeasePeriod
 	for _, plan := range plans {

@@ -17,7 +17,6 @@ const indexMargin = 1 << 24
 // Plan says how one range that cannot recover by itself would be resumed.
 type Plan struct {
 	Fence
-	Fencing
 	// Blockage is the most specific cause that a node reports.
 	Blockage recovery.Blockage `json:"blockage"`
 	// Copies has the report of each node that answered and has or should have the range.
@@ -34,6 +33,8 @@ type Plan struct {
 	MissingNodes []topology.NodeID `json:"missing_nodes,omitempty"`
 	// UnconfirmedNodes may know of later voters, or be among them. They must answer, or be declared destroyed or absent.
 	UnconfirmedNodes []topology.NodeID `json:"unconfirmed_nodes,omitempty"`
+	// UnfencedVoters do not answer, and may be a majority of the voters. The operator must assert that they are powered off.
+	UnfencedVoters []topology.NodeID `json:"unfenced_voters,omitempty"`
 	// NeedsEveryVoter is set if the range has no non-voter site, so that MissingNodes has every silent voter.
 	NeedsEveryVoter bool `json:"needs_every_voter,omitempty"`
 	// MayLackVoterChange is set if too few voters with a log answer to show that the silent nodes are no majority of a later voter set.
@@ -239,9 +240,7 @@ func (s *survey) listMissingNodes(best Copy) (missing []topology.NodeID) {
 			missing = append(missing, s.listSilentNodes(s.cluster.GetHolders(site.Name, s.rangeID))...)
 		}
 	}
-	missing = slices.Concat(missing, s.listSilentNodes(s.kept), s.listMissingCandidates())
-	slices.Sort(missing)
-	return slices.Compact(missing)
+	return sortNodeIDs(slices.Concat(missing, s.listSilentNodes(s.kept), s.listMissingCandidates()))
 }
 
 // knowsLatestVoters reports whether the nodes that answer would know of a change of the voters: half of the voters with their
@@ -328,7 +327,7 @@ func (s *survey) buildPlan(blockage recovery.Blockage) Plan {
 	begun, fenced := s.getEpochs()
 	plan.Fence = Fence{Range: s.rangeID, Epoch: max(begun, fenced) + 1, Voters: s.cluster.GetVoters(s.rangeID)}
 	plan.Copies, plan.MissingNodes, plan.UnconfirmedNodes = s.copies, s.listMissingNodes(plan.Best), s.listUnconfirmedNodes()
-	plan.Fencing = PlanFencing(s.cluster, s.listVoterSets(plan.Best), !s.knowsLatestVoters(), func(id topology.NodeID) bool { return s.isAnswered[id] })
+	plan.UnfencedVoters = s.listUnfencedVoters(plan.Best, s.cluster.DestroyedNodeIDs)
 	nonVoterSiteCount, _ := s.countNonVoterSites()
 	plan.NeedsEveryVoter, plan.MayLackVoterChange = nonVoterSiteCount == 0, s.mayLackVoterChange()
 	plan.NeedsStandbys = slices.ContainsFunc(s.listMissingCandidates(), func(id topology.NodeID) bool { return !slices.Contains(plan.Voters, id) })

@@ -65,8 +65,8 @@ type Cluster struct {
 	// DestroyedNodeIDs has the nodes that the operator has declared never to run again. A node that was only removed may not
 	// know of that. An earlier release drops this field, after which leasekv recover asks again.
 	DestroyedNodeIDs []NodeID `json:"destroyed_node_ids,omitempty"`
-	// FormerLayout is the layout before RemoveDestroyedNodes, so that no run of leasekv recover lowers the number of sites that the
-	// next one must fence. Any other change by an operator clears it.
+	// FormerLayout is the layout before RemoveDestroyedNodes, so that a later run of leasekv recover still counts the sites of
+	// the destroyed nodes. Any other change by an operator clears it.
 	FormerLayout *SiteLayout `json:"former_layout,omitempty"`
 	// Timestamp is a hybrid logical time, in Unix microseconds, of the step that made this version. See StampAfter.
 	Timestamp uint64 `json:"timestamp,omitempty"`

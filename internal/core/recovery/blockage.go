@@ -30,7 +30,7 @@ const (
 	HistoryConflict
 	// StoppedByOperator means that leasekv recover has stopped the voter, and no new epoch has begun.
 	StoppedByOperator
-	// SiteLeaseMissing means that the voter runs, and reaches neither every voter nor over half of the non-voter sites (rule R12).
+	// SiteLeaseMissing is sent only by a voter of wire version 9, which reaches neither every voter nor over half of the non-voter sites.
 	SiteLeaseMissing
 	// CauseCount is the number of causes.
 	CauseCount

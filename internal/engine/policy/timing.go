@@ -41,10 +41,6 @@ func (t Timing) GetMaxCandidacy() time.Duration {
 	return t.GetLimitedPeriod() / 2
 }
 
-// GetSiteLeaseDuration returns the time for which a reply that a holder has confirmed lets a voter serve (rule R12). It outlasts
-// a failover and the delay of a site that is too slow for grants. Only leasekv recover waits for it.
-func (t Timing) GetSiteLeaseDuration() time.Duration { return 2 * t.GetLimitedPeriod() }
-
 // GetMaxLead bounds the time by which a write is scheduled ahead.
 func (t Timing) GetMaxLead() time.Duration { return t.GetLimitedPeriod() / 2 }
 

@@ -11,7 +11,7 @@ import (
 
 // A holder reports whether it keeps up. The voters compare the reports of all sites, exclude the slow holders, and tell
 // them so. All voters have the same reports, and so decide alike. An excluded holder does not count towards the lead, and
-// sends its clients elsewhere. It keeps its streams, so it catches up and remains a confirmer (rule R12).
+// sends its clients elsewhere. It keeps its streams, so it catches up.
 
 // exclusionState is the node-level state of both roles.
 type exclusionState struct {

@@ -11,10 +11,6 @@ import (
 // The holder counts the grants only if this voter has verified that its history has the holder's copy (rule R8).
 func (v *voter) coverSubscriber(holder *subscriber) {
 	r, s := v.replica, holder.stream
-	if v.siteLease.isMissing {
-		r.writeSiteLeaseBlockage(s)
-		return
-	}
 	base, entries := lease.BuildCover(&r.state, &v.log.Log)
 	holder.isPrefixVerified = holder.isPrefixVerified || v.containsHolderPosition(holder.report.Position)
 	if !holder.isPrefixVerified {

@@ -13,7 +13,6 @@ import (
 // grantorState is the node-level state of the voter role.
 type grantorState struct {
 	grantor                                        lease.Grantor
-	siteLeases                                     siteLeaseState
 	maxHolderRoundTrip                             time.Duration
 	followerCount                                  int
 	feedLoad                                       float64 // Counts each follower by the share of its ranges that it follows here.

@@ -64,9 +64,6 @@ func (v *voter) commitThrough(index uint64) {
 // advanceRelease implements rule R3.
 func (v *voter) advanceRelease() {
 	r, e := v.replica, v.replica.engine
-	if e.expireSiteLeases(); v.siteLease.isMissing {
-		return
-	}
 	releasedIndex, blockerExpiresAt := v.releaseTracker.FindReleasedIndex(&r.state, e.clock.reading, r.getAcknowledgements)
 	if releasedIndex > r.state.ReleasedIndex {
 		r.prepareFirstRelease()

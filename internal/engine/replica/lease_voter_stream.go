@@ -35,8 +35,6 @@ type voterStream struct {
 	exclusion     policy.Exclusion
 	// leadRoundTrip is roundTrip from before any exclusion, so that the queues of an excluded holder do not raise the lead.
 	leadRoundTrip time.Duration
-	// confirmedUntil is when the last reply that the holder has confirmed stops counting in rule R12, or zero once it has.
-	confirmedUntil clock.Instant
 
 	// As the holder last reported.
 	grantDuration, roundTrip, lead   time.Duration
@@ -122,7 +120,6 @@ func (r *replica) addSubscriber(s *voterStream, flags message.SubscriptionFlags,
 	case !isFound && r.blockage.Cause != recovery.NotBlocked:
 		r.writeVoterRecord(s, message.Blockage(r.blockage))
 	}
-	r.updateSiteLease()
 	r.checkReportedCopy(holder)
 	r.requestMembershipCheck()
 }
@@ -135,7 +132,6 @@ func (r *replica) removeSubscriber(node topology.NodeID) {
 		r.subscribers[index].stopFeed()
 		r.subscribers[index].stream.subscriptionCount--
 		r.subscribers = slices.Delete(r.subscribers, index, index+1)
-		r.updateSiteLease()
 		r.requestMembershipCheck()
 	}
 }
@@ -249,7 +245,6 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 		s.feed.completeAt = request.SentAt
 	}
 	e.recordHolderClock(s, request)
-	e.recordSiteConfirmation(s, request.ConfirmedAt)
 	s.state.AnswerRequest(request.SentAt, e.decideGrant(s, request.ConfirmedAt), e.clock.now)
 }
 

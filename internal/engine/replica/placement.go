@@ -88,9 +88,6 @@ func (r *replica) reconcileSubscriptions() {
 	} else {
 		r.updateVoterRole()
 	}
-	if r.isVoting() && !slices.Contains(r.voter.appliedVoters, e.self.id) {
-		r.updateSiteLease() // Until its addition, the lease depends on the voter set of the copy.
-	}
 	var voters []topology.NodeID
 	var flags message.SubscriptionFlags
 	if r.state.IsLoaded && r.state.IsCopyInEpoch() {

@@ -48,7 +48,6 @@ type voter struct {
 	recoveredAt      clock.Instant
 	requiredPosition storage.Position // See recovery.Decision.
 	lastCopyCheck    copyCheckInput
-	siteLease        siteLease
 	addition         pendingAddition
 }
 
@@ -71,7 +70,6 @@ func (v *voter) startRaft() {
 	v.raft, v.recovery, v.appliedIndex, v.appliedVoters = node, nil, v.log.Base.Index, v.log.BaseVoters
 	v.election.roleTerm = v.getTerm()
 	r.setBlockage(recovery.Blockage{})
-	r.startSiteLease()
 	v.coverSubscribers()
 	v.observeTerm(r.voterMetadata.minTerm)
 	v.markDirty()
@@ -175,7 +173,6 @@ func (v *voter) recordReady(ready *consensus.Ready) {
 	}
 	if ready.AppliedVoters != nil {
 		v.appliedVoters = ready.AppliedVoters
-		r.updateSiteLease()
 		r.requestReconciliation()
 	}
 	if v.appliedIndex = ready.AppliedIndex; len(ready.Entries) > 0 || v.appliedIndex > r.state.Log.GetLastIndex() {

@@ -351,7 +351,6 @@ func (r *replica) runTick() (isActive bool) {
 			r.pushFeeds()
 		}
 		isActive = r.voter.runTick() || isActive
-		isActive = r.reportSiteLeaseBlockageIfDue() || isActive
 		isActive = r.isVoting() && r.checkPostponement() || isActive
 	}
 	return isActive

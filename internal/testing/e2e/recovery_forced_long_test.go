@@ -5,6 +5,7 @@ package e2e
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -116,7 +117,7 @@ func TestRecoveryWithoutDestroyedVoters(t *testing.T) {
 		c.applyToNodes(c.eraseDisk, "ashburn-1", "san-jose-1", "sao-paulo-1", "london-1", "singapore-1")
 		const destroyedFlag = "--destroyed=ashburn,san-jose,sao-paulo,london,singapore"
 		c.requireBlocked("(?s)ashburn-0.*: unreachable.*leasekv recover", destroyedFlag)
-		c.runTool("recover", "--accept-data-loss", destroyedFlag)
+		c.recoverWithoutVoterMajority(destroyedFlag)
 		c.requireRecovered("active")
 		c.writeCards("sydney-0", "stolen")
 		c.runTool("node", "drain", "tokyo-1")
@@ -138,12 +139,41 @@ func TestRecoveryWithoutDestroyedVoters(t *testing.T) {
 		require.Contains(t, string(output), "too few of their voters or copies answer")
 		require.Zero(t, c.getHighestEpoch())
 		waitForStatusText(t, c.Cluster, "ashburn-0.*: unreachable")
-		c.runTool("recover", "--accept-data-loss", "--destroyed=ashburn-0,san-jose-0,sao-paulo-0")
+		c.recoverWithoutVoterMajority("--destroyed=ashburn-0,san-jose-0,sao-paulo-0")
 		c.requireRecovered("active")
 		c.writeCards("sydney-0", "stolen")
 		c.runTool("site", "move-voter", "ashburn", "tokyo")
 		c.requireRecovered("stolen")
 	})
+}
+
+// recoverWithoutVoterMajority requires that destroyedFlag changes nothing, until --assume-powered-off accompanies it.
+func (c *recoveryCluster) recoverWithoutVoterMajority(destroyedFlag string) {
+	c.t.Helper()
+	readState := func() string {
+		content, err := os.ReadFile(c.GetConfigPath())
+		require.NoError(c.t, err)
+		client := c.newRecoveryClient()
+		require.NoError(c.t, client.FetchNewestCluster())
+		return fmt.Sprintf("epoch %d\n%s\n%s", c.getHighestEpoch(), client.Cluster.Encode(), content)
+	}
+	stateBefore := readState()
+	output, err := c.buildCommand("recover", "--accept-data-loss", destroyedFlag).CombinedOutput()
+	require.Error(c.t, err, "%s", output)
+	require.Regexp(c.t, "nothing was changed: .* may be a majority of the voters.*--assume-powered-off", string(output))
+	require.Equal(c.t, stateBefore, readState())
+	c.runTool("recover", "--accept-data-loss", "--assume-powered-off", destroyedFlag)
+}
+
+func TestRecoveryWithoutDestroyedVotersOfAKeyspace(t *testing.T) {
+	c := startParallelCluster(t, 1)
+	c.runTool("keyspace", "create", "pacific=card:ap:@sydney,tokyo,johannesburg")
+	c.writeKeys("sydney-0", "card:ap:", "frozen")
+	c.requireRecovered("active")
+	c.applyToNodes(c.eraseDisk, "tokyo-0", "johannesburg-0")
+	waitForStatusText(t, c.Cluster, "tokyo-0.*: unreachable")
+	c.recoverWithoutVoterMajority("--destroyed=tokyo,johannesburg")
+	waitUntil(t, func() error { return c.readKeys("sydney-0", "card:ap:", "frozen") })
 }
 
 // Only sydney-0 can prove that the voters were restored, and it is down while they begin another history.

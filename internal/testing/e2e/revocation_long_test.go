@@ -28,7 +28,7 @@ func TestOperatorRemovesUserAndRecoversWithoutMajority(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, string(output), "NOT in force: it has not reached london-0, sydney-0")
 
-	d.runTool(t, "recover --accept-data-loss --destroyed london-0,sydney-0")
+	d.runTool(t, "recover --accept-data-loss --assume-powered-off --destroyed london-0,sydney-0")
 	waitUntil(t, func() error { return application.Get(t.Context(), "card").Err() })
 	require.ErrorContains(t, d.connectWithAccess(t, "tokyo-0", removedAccess).Get(t.Context(), "card").Err(), "WRONGPASS")
 }

@@ -320,16 +320,9 @@ var mutations = []mutation{
 	{"r11-resumption-by-own-period", "engine/replica/recovery_resumption.go", "max(e.maxTiming.Period, order.MaxLeasePeriod)", "e.maxTiming.Period"},
 	{"r11-start-horizon-not-raised", "core/lease/promise.go", "p.last, p.lastAt = initial.last, startedAt", ""},
 
-	{"r12-half-of-sites-suffices", "cluster/topology/site_lease.go", "nonVoterCount/2 + 1", "nonVoterCount / 2"},
-	{"r12-cover-outlives-lease", "engine/replica/lease_site.go", "r.broadcastRecord(message.UncoverKind)", ""},
-	{"r12-release-without-lease", "engine/replica/lease_release.go", "; v.siteLease.isMissing {", "; false {"},
-	{"r12-fenced-site-counts", "engine/replica/lease_site.go", " && holder.flags&message.IsFencedFlag == 0", ""},
-	{"r12-lease-survives-suspend", "engine/replica/lease_site.go", "case hasResumed || ", "case "},
-	{"r12-site-without-grants-ignored", "engine/replica/lease_site.go", "if confirmedAt == 0 ||", "if e.clock.now.Sub(sentAt) > e.timing.GetMaxRoundTrip() ||"},
-	{"r12-new-voter-needs-departed-voters", "engine/replica/lease_site.go", "r.hasConfirmersFor(r.getVoters())", "false"},
-	{"r12-standbys-not-fenced", "cluster/topology/site_lease.go", "range l.CandidateSites {", "range l.CandidateSites[:0] {"},
-	{"r12-no-wait-for-lease", "cluster/forcedrecovery/site_lease.go", "if rangeCount == 0 {", "if true {"},
-	{"r12-destroyed-sites-forgotten", "cluster/topology/destroyed.go", "c.GetLayoutWithDestroyedNodes()", "c.BuildSiteLayout()"},
+	{"r7-undisputed-clock-becomes-voter", "cluster/membership/step_check.go", "offset > maxOffset ||", "offset > maxOffset && state.IsClockDisputed ||"},
+	{"r8-destroyed-standbys-not-counted", "cluster/forcedrecovery/unfenced_voters.go", "countCommonNodes(silent, destroyed) == 0", "true"},
+	{"r8-silent-majority-taken-as-stopped", "cluster/forcedrecovery/coordinator.go", "len(plan.UnfencedVoters) > 0 &&", "false &&"},
 
 	{"failed-transfer-repeated-at-once", "engine/replica/leader.go", "&& canRetry &&", "&& (canRetry || true) &&"},
 }

@@ -197,11 +197,12 @@ func (s *simulation) newOperator(unreachable ...topology.NodeID) *operator {
 	return &operator{simulation: s, mode: forcedrecovery.AcceptDataLoss, unreachable: unreachable}
 }
 
-// declareRemovedNodes adds --destroyed for the nodes that have left the configuration.
+// declareRemovedNodes adds --destroyed for the nodes that have left the configuration, and --assume-powered-off if none of them runs.
 func (o *operator) declareRemovedNodes() *operator {
+	o.assumesPoweredOff = true
 	for _, n := range o.nodes {
 		if o.cluster.GetNode(n.id) == nil {
-			o.destroyedNodes = append(o.destroyedNodes, n.id)
+			o.destroyedNodes, o.assumesPoweredOff = append(o.destroyedNodes, n.id), o.assumesPoweredOff && n.process == nil
 		}
 	}
 	return o

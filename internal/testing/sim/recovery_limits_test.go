@@ -97,17 +97,16 @@ func TestRestoreOfFormerSoleVoterMustBeDeclared(t *testing.T) {
 }
 
 // An assumption of docs/guarantees.md: the voters 1 and 2 get the same messages in both runs, and must serve in the first.
-func TestDestroyedVotersOfASmallClusterMustBePoweredOff(t *testing.T) {
+func TestDestroyedVotersMustBePoweredOff(t *testing.T) {
 	requireNoViolation(t, useSites(3, 2), func(s *simulation) {
 		s.crashNodes(3, 4, 5)
 		s.requireContinuousService(1)
 	})
 	assert.NotNil(t, findViolation(t, "stale-read", useSites(3, 2), func(s *simulation) {
 		s.dropMessages(nodeIDs{1, 2}, nodeIDs{3, 4, 5})
-		next, err := s.cluster.RemoveDestroyedNodes(nodeIDs{1, 2}, nil)
-		s.requireNoError(err)
-		s.adoptCluster(next)
-		s.newOperator().declareRemovedNodes().requireResumption()
+		o := s.declareDestroyed(1, 2)
+		o.assumesPoweredOff = true
+		o.requireResumption()
 		s.repeatWrites(3, time.Second)
 	}))
 }

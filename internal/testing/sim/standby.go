@@ -42,7 +42,7 @@ func (chosen *settings) drawStandbySettings(seed uint64) {
 		return
 	}
 	standbyCount := 1 + random.IntN(3)
-	siteCount := drawElement(random, 0, 0, 2*chosen.voterSiteCount+1) // The last has the site lease.
+	siteCount := drawElement(random, 0, 0, 2*chosen.voterSiteCount+1)
 	for len(chosen.siteNodeCounts) < max(siteCount, chosen.voterSiteCount+standbyCount) {
 		chosen.siteNodeCounts = append(chosen.siteNodeCounts, 1)
 	}

@@ -38,6 +38,29 @@ var standbyScenarios = []scenario{
 		s.waitForVoters(1, 2, 5)
 		s.requireMoveCount(1)
 	}},
+	{"standby-with-a-wrong-clock-is-passed-over", 3, 2, useStandbys(2), func(s *simulation) {
+		s.restartWithSourceError(4, time.Hour)
+		s.crashNodes(3)
+		s.waitForVoters(1, 2, 5)
+	}},
+	// Once the estimate of the third voter has expired, nothing disputes the clock of node 4.
+	{"standby-does-not-decide-between-disagreeing-voters", 3, 2, useStandbys(2), func(s *simulation) {
+		s.restartWithSourceError(1, time.Hour)
+		s.restartWithSourceError(4, time.Hour)
+		s.runFor(2 * s.leasePeriod)
+		s.requireClockOffset(4, time.Hour)
+		s.areSupervisorsStopped = true
+		s.crashNodes(3)
+		s.runFor(2 * time.Minute)
+		s.runUntil(func() bool { return !s.getNode(4).process.engine.GetStatus().IsClockDisputed })
+		s.areSupervisorsStopped = false
+		s.runFor(2 * scenarioStandbyDelay)
+		if !strings.Contains(s.lastObstacle, "cannot become a voter") {
+			s.failf("wrong-status", "the obstacle is %q", s.lastObstacle)
+		}
+		s.requireMoveCount(0)
+		s.startNodes(3)
+	}},
 	{"flapping-voter-keeps-its-role", 3, 1, useStandbys(1), func(s *simulation) {
 		for range 3 {
 			s.isolateNode(3)
@@ -47,15 +70,10 @@ var standbyScenarios = []scenario{
 		}
 		s.requireMoveCount(0)
 	}},
-	{"move-would-end-the-site-lease", 3, 4, useStandbys(1), func(s *simulation) {
+	{"move-needs-no-other-site", 3, 4, useStandbys(1), func(s *simulation) {
 		s.crashNodes(3, 7)
-		s.runFor(scenarioStandbyDelay)
-		s.requireContinuousService(1)
-		if !strings.Contains(s.lastObstacle, "2 other non-voter sites serve, and the voters need 3") {
-			s.failf("wrong-status", "the obstacle is %q", s.lastObstacle)
-		}
-		s.startNodes(7)
 		s.waitForVoters(1, 2, 4)
+		s.requireContinuousService(1)
 	}},
 	{"restored-voters-forget-automatic-moves", 3, 3, useStandbys(3), func(s *simulation) {
 		original, backups := s.cluster, s.backUpDisks(1, 2, 3)
@@ -66,7 +84,6 @@ var standbyScenarios = []scenario{
 		o.requireRefusal(forcedrecovery.ErrMissingNodes)
 		s.requireWriteWithin(4, s.leasePeriod)
 	}},
-	// By the original file, node 1 and five of eight non-voter sites suffice to stop the destroyed voters.
 	{"destroyed-standbys-have-every-vote", 3, 8, useStandbys(3), func(s *simulation) {
 		original, restored := s.cluster, nodeIDs{1, 7, 8, 9, 10, 11}
 		backups := s.backUpDisks(restored...)
