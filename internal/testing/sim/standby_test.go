@@ -16,6 +16,12 @@ func useStandbys(count int) func(*settings) {
 	return func(chosen *settings) { chosen.addStandbys(count, scenarioStandbyDelay) }
 }
 
+// useStandbysWithSources has two standbys, and the clocks that restartWithSourceError assumes of the other nodes.
+func useStandbysWithSources(chosen *settings) {
+	useScheduledWrites(chosen)
+	useStandbys(2)(chosen)
+}
+
 var standbyScenarios = []scenario{
 	{"standbys-replace-two-voters-before-a-third-fails", 5, 2, useStandbys(2), func(s *simulation) {
 		s.crashNodes(1, 2)
@@ -38,13 +44,13 @@ var standbyScenarios = []scenario{
 		s.waitForVoters(1, 2, 5)
 		s.requireMoveCount(1)
 	}},
-	{"standby-with-a-wrong-clock-is-passed-over", 3, 2, useStandbys(2), func(s *simulation) {
+	{"standby-with-a-wrong-clock-is-passed-over", 3, 2, useStandbysWithSources, func(s *simulation) {
 		s.restartWithSourceError(4, time.Hour)
 		s.crashNodes(3)
 		s.waitForVoters(1, 2, 5)
 	}},
 	// Once the estimate of the third voter has expired, nothing disputes the clock of node 4.
-	{"standby-does-not-decide-between-disagreeing-voters", 3, 2, useStandbys(2), func(s *simulation) {
+	{"standby-does-not-decide-between-disagreeing-voters", 3, 2, useStandbysWithSources, func(s *simulation) {
 		s.restartWithSourceError(1, time.Hour)
 		s.restartWithSourceError(4, time.Hour)
 		s.runFor(2 * s.leasePeriod)
