@@ -65,7 +65,8 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [Four logs of five, and restores that no node can detect](log-quorum.md)
 - [Staging the snapshot that starts an epoch](staged-snapshots.md)
 - [Forced recovery in two phases](forced-recovery.md)
-- [Site lease](site-lease.md)
+- [Site lease](site-lease.md), and [its withdrawal](site-lease-withdrawal.md)
+- [One check before each membership step](step-check.md)
 - [Disagreeing voters](disagreeing-voters.md)
 - [The identity of data](data-identity.md)
 - [Membership changes](membership.md)

@@ -1,5 +1,7 @@
 # Site lease
 
+This rule was [withdrawn](site-lease-withdrawal.md). The page describes release `ef148fdb`, whose tests it names.
+
 ## Problem
 
 Three of five voters were paused, and `recover --destroyed` named them. In a cluster of 12 sites at b1d367f they then served 8,464 stale reads in 6 s, and lost 565 acknowledged writes.
@@ -8,7 +10,7 @@ trade is different: voters that reach fewer than 18 of them are usually the smal
 
 ## Design
 
-[R12](../docs/protocol.md#r12-site-lease) has the rule. The same steps now give no stale read and no lost write, in three runs of three. The alternatives below were argued, not built.
+A voter served only while every other voter, or over half of the non-voter sites, had confirmed one of its lease replies within two periods. The same steps now give no stale read and no lost write, in three runs of three. The alternatives below were argued, not built.
 
 | Question | Chosen | Alternative, and its defect |
 |---|---|---|

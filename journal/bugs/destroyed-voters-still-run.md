@@ -1,6 +1,6 @@
 # Voters that were declared destroyed can serve
 
-**Found by** a review of the documented limits, and shown on real processes by an independent tester (a model). **Fixed** where non-voter sites outnumber voter sites, by the [site lease](../site-lease.md).
+**Found by** a review of the documented limits, and shown on real processes by an independent tester (a model). **Fixed** where non-voter sites outnumber voter sites, by the [site lease](../site-lease.md), and later [by a refusal](paused-voters-serve-after-recover.md) in every cluster.
 
 **Symptom.** Three of five voters were paused and cut off, and `recover --destroyed` named them. When they resumed, they served stale reads and acknowledged writes that were then lost.
 
@@ -17,6 +17,6 @@ A check after a long pause would stop the shown case, but not voters that are on
 
 The first two rows are the two executions above. The rule was not kept for such clusters.
 
-**Test.** The scenarios `destroyed-*`. `TestDestroyedVotersOfASmallClusterMustBePoweredOff` runs both executions of the assumption.
+**Test.** The scenarios `destroyed-*`. `TestDestroyedVotersMustBePoweredOff` runs both executions of the assumption.
 
 **Cost.** In a large cluster, the loss of one voter site and half of the non-voter sites stops the ranges.

@@ -9,7 +9,7 @@ import (
 )
 
 // A connected majority of running voters serves, so no command can stop one that it does not reach. A recovery therefore takes
-// no node as stopped because it was declared destroyed: only the operator can assert that it is powered off (rule R8).
+// no node as stopped because it was declared destroyed: only the operator can assert that it is powered off (rule R12).
 
 // listSilentMajorities returns the nodes that do not answer, of each of voterSets in which they are a quorum.
 func (s *survey) listSilentMajorities(voterSets [][]topology.NodeID) (silent []topology.NodeID) {
