@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/changestream"
@@ -20,6 +19,9 @@ var (
 	ErrHistoryGone = changestream.ErrHistoryGone
 	// ErrHistoryReplaced means that a Cursor belongs to another cluster, or to a history that a recovery has discarded.
 	ErrHistoryReplaced = changestream.ErrHistoryReplaced
+	// ErrKeyPatternsChanged means that the stream has omitted the earlier writes of any keys that the user has gained.
+	// The Cursor that SaveCursor got last continues with the new patterns.
+	ErrKeyPatternsChanged = changestream.ErrKeyPatternsChanged
 )
 
 // Cursor is a position in the change stream, as JSON. It is valid at every site, and in other processes.
@@ -69,10 +71,11 @@ func (c *Client) GetKeyspaceCursor(ctx context.Context, keyspace string) (_ Curs
 		return nil, err
 	}
 	_ = stream.RequestRetention(ctx) // If too few nodes retain the history, FollowChanges reports ErrHistoryGone.
-	cursor, err := stream.GetCurrentCursor(ctx)
-	if err != nil {
+	var cursor changestream.SavedCursor
+	if cursor.Cursor, err = stream.GetCurrentCursor(ctx); err != nil {
 		return nil, err
 	}
+	_ = cursor.AdoptKeyPatterns(stream) // It has none yet.
 	return json.Marshal(cursor)
 }
 
@@ -82,22 +85,25 @@ func (c *Client) GetKeyspaceCursor(ctx context.Context, keyspace string) (_ Curs
 func (c *Client) FollowChanges(ctx context.Context, cursor Cursor, consumer ChangeConsumer) (err error) {
 	ctx, finishCall := c.bindToClose(ctx)
 	defer func() { err = finishCall(err) }()
-	start := new(changestream.Cursor)
-	if err := json.Unmarshal(cursor, start); err != nil {
+	var saved changestream.SavedCursor
+	if err := json.Unmarshal(cursor, &saved); err != nil {
 		return fmt.Errorf("decode the cursor, expected one from GetCursor or SaveCursor: %w", err)
 	}
-	if slices.ContainsFunc(start.Ranges, func(position changestream.RangeCursor) bool { return position.Index == 0 }) {
-		return errors.New("expected a cursor with an index for every range")
+	if err := saved.Validate(); err != nil {
+		return err
 	}
 	if consumer.HandleChanges == nil {
 		return errors.New("expected a function in ChangeConsumer.HandleChanges")
 	}
-	stream, err := c.connectChangeStream(ctx, start.Keyspace)
+	stream, err := c.connectChangeStream(ctx, saved.Keyspace)
 	if err != nil {
 		return err
 	}
+	if err := saved.AdoptKeyPatterns(stream); err != nil {
+		return errors.Join(err, consumer.saveEncodedCursor(saved))
+	}
 	var savedAt time.Time
-	return stream.Read(ctx, changestream.ReadOptions{Cursor: start, Match: consumer.Pattern}, changestream.Consumer{
+	err = stream.Read(ctx, changestream.ReadOptions{Cursor: saved.Cursor, Match: consumer.Pattern}, changestream.Consumer{
 		AddChanges: func(changes []changestream.Change) error {
 			if err := c.checkStreamResidency(stream); err != nil {
 				return err
@@ -114,14 +120,22 @@ func (c *Client) FollowChanges(ctx context.Context, cursor Cursor, consumer Chan
 			if consumer.SaveCursor == nil || time.Since(savedAt) < cursorSaveInterval {
 				return nil
 			}
-			savedAt = time.Now()
-			encoded, err := json.Marshal(position)
-			if err != nil {
-				return err
-			}
-			return consumer.SaveCursor(encoded)
+			savedAt, saved.Cursor = time.Now(), position.Clone()
+			return consumer.saveEncodedCursor(saved)
 		},
 	})
+	if err = saved.RecordReadError(err); errors.Is(err, ErrKeyPatternsChanged) {
+		return errors.Join(err, consumer.saveEncodedCursor(saved))
+	}
+	return err
+}
+
+func (c ChangeConsumer) saveEncodedCursor(cursor changestream.SavedCursor) error {
+	encoded, err := json.Marshal(cursor)
+	if err != nil || c.SaveCursor == nil {
+		return err
+	}
+	return c.SaveCursor(encoded)
 }
 
 // bindToClose returns a context that Close also cancels. finishCall releases it, and reports that cause.

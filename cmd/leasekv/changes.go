@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/disk"
@@ -77,18 +76,17 @@ func (c *changesCommand) Run(ctx context.Context, output io.Writer) error {
 	} else if err != nil {
 		return err
 	}
-	printer := &changePrinter{output: output, logger: logger, cursorPath: c.CursorPath, cursor: cursor, reportedAt: time.Now()}
-	printer.keyPatterns = fmt.Sprintf("%+q", client.GetKeyPatterns())
+	printer := &changePrinter{output: output, logger: logger, cursorPath: c.CursorPath, reportedAt: time.Now()}
+	printer.saved = changestream.SavedCursor{Cursor: cursor, KeyPatterns: recorded.KeyPatterns}
+	patternsErr := printer.saved.AdoptKeyPatterns(client)
 	if err := terminateLastLine(output); err != nil {
 		return err
 	}
 	if err := printer.saveCursor(); err != nil {
 		return err
 	}
-	// The cursor file has the new patterns now, so each change of them fails one run.
-	if recorded.KeyPatterns != "" && recorded.KeyPatterns != printer.keyPatterns {
-		return fmt.Errorf("%s%q have changed from %s to %s since the cursor was saved; run the command again, and load the keys that the user has gained with leasekv export",
-			changestream.ChangedPatternsPrefix, client.GetUserName(), recorded.KeyPatterns, printer.keyPatterns)
+	if patternsErr != nil {
+		return fmt.Errorf("%w with leasekv export", patternsErr)
 	}
 	logger.Info("ready", "complete_up_to", cursor.GetCompleteTime().String())
 	if retentionErr != nil {
@@ -100,18 +98,15 @@ func (c *changesCommand) Run(ctx context.Context, output io.Writer) error {
 		err = nil
 	} else if errors.Is(err, changestream.ErrHistoryGone) || errors.Is(err, changestream.ErrHistoryReplaced) {
 		err = fmt.Errorf("%w; start again without the cursor, and then reload the keys with leasekv export", err)
-	} else if changestream.IsChangedPatternsError(err) {
-		printer.keyPatterns = "" // This run reports the change.
+	} else if err = printer.saved.RecordReadError(err); errors.Is(err, changestream.ErrKeyPatternsChanged) {
+		err = fmt.Errorf("%w with leasekv export", err)
 	}
 	return errors.Join(err, printer.saveCursor())
 }
 
 // cursorFile is the content of --cursor-file and of a restore's --checkpoint-file.
 type cursorFile struct {
-	// KeyPatterns is the quoted list of the patterns of the user of changes, or empty if they are unknown. Release 15a9483
-	// refuses unknown members but ignores case, so there the cursor's "site", which must follow, overwrites this one.
-	KeyPatterns string `json:"SITE,omitempty"`
-	*changestream.Cursor
+	changestream.SavedCursor
 	FormerKeyPatterns string            `json:"key_patterns,omitempty"` // Only read.
 	Restore           *restoreSelection `json:"restore,omitempty"`
 	// BeganAt is the time that a restore has printed as its start.
@@ -130,11 +125,8 @@ func loadCursorFile(path string) (file cursorFile, _ error) {
 	if err := textfile.DecodeJSON(content, &file); err != nil {
 		return file, err
 	}
-	if len(file.Ranges) == 0 || slices.ContainsFunc(file.Ranges, func(c changestream.RangeCursor) bool { return c.Index == 0 }) {
-		return file, errors.New("expected a cursor with an index for every range")
-	}
 	file.KeyPatterns = cmp.Or(file.KeyPatterns, file.FormerKeyPatterns)
-	return file, nil
+	return file, file.Validate()
 }
 
 // changePrinter saves a cursor only after the output has every change before it.
@@ -142,8 +134,7 @@ type changePrinter struct {
 	output              io.Writer
 	logger              *slog.Logger
 	cursorPath          string // May be empty.
-	cursor              *changestream.Cursor
-	keyPatterns         string // As in cursorFile.
+	saved               changestream.SavedCursor
 	lines               []byte
 	changeCount         int
 	savedAt, reportedAt time.Time
@@ -168,7 +159,7 @@ func (p *changePrinter) printChanges(changes []changestream.Change) error {
 }
 
 func (p *changePrinter) recordCheckpoint(cursor *changestream.Cursor) error {
-	if p.cursor = cursor.Clone(); time.Since(p.reportedAt) > changesReportInterval {
+	if p.saved.Cursor = cursor.Clone(); time.Since(p.reportedAt) > changesReportInterval {
 		p.reportedAt = time.Now()
 		p.logger.Info("following", "change_count", p.changeCount, "complete_up_to", cursor.GetCompleteTime().String())
 	}
@@ -185,7 +176,7 @@ func (p *changePrinter) saveCursor() error {
 	if err := syncOutput(p.output); err != nil {
 		return err
 	}
-	return cursorFile{Cursor: p.cursor, KeyPatterns: p.keyPatterns}.saveContent(p.cursorPath)
+	return cursorFile{SavedCursor: p.saved}.saveContent(p.cursorPath)
 }
 
 // saveContent does nothing if path is empty.

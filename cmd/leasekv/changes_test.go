@@ -29,7 +29,7 @@ func TestTornLastLineIsTerminated(t *testing.T) {
 
 func TestEarlierReleaseReadsCursorFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "cursor")
-	saved := cursorFile{Cursor: &changestream.Cursor{Site: "a", Ranges: []changestream.RangeCursor{{Index: 1}}}, KeyPatterns: `["card:*"]`}
+	saved := cursorFile{SavedCursor: changestream.SavedCursor{Cursor: &changestream.Cursor{Site: "a", Ranges: []changestream.RangeCursor{{Index: 1}}}, KeyPatterns: `["card:*"]`}}
 	require.NoError(t, saved.saveContent(path))
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)

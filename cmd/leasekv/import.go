@@ -73,7 +73,9 @@ func (c *importCommand) Run(ctx context.Context, output io.Writer) error {
 	}
 	job.Writer = writer
 	report, err := runWithProgress(job.DescribeProgress, func() (importer.Report, error) { return job.Run(ctx) })
-	if err != nil {
+	if errors.Is(err, bulk.ErrOtherKeyspace) {
+		err = fmt.Errorf("the import is incomplete: %w", err)
+	} else if err != nil {
 		err = fmt.Errorf("the import is incomplete, and can be run again: %w", err)
 	} else if report.Rejected > 0 {
 		err = fmt.Errorf("%d of %d records were rejected", report.Rejected, report.Total)

@@ -53,6 +53,7 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 			if err := checkpoint.takeOverFile(); err != nil {
 				return nil, err
 			}
+			options.Keyspace = client.GetCoverage().GetName() // The fence covers no other, even one that is created later.
 			return bulk.Connect(ctx, options, c.MaxRate)
 		},
 		Start: checkpoint.Cursor, BeganAt: checkpoint.BeganAt, ReportStart: checkpoint.recordStart, ReportSource: checkpoint.recordSource,
@@ -75,6 +76,8 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 	switch {
 	case report == nil || err != nil && c.IsDryRun:
 		report, err = nil, fmt.Errorf("nothing was written: %w", err)
+	case err != nil && report.FillsOnly:
+		err = fmt.Errorf("the restore is incomplete; to finish it, run it again with --time %s: %w", report.Time.Format(time.RFC3339Nano), err)
 	case err != nil:
 		err = fmt.Errorf("the restore is incomplete; to finish it, run it again with --overwrite --time %s: %w", report.Time.Format(time.RFC3339Nano), err)
 	case report.Rejected > 0:
@@ -89,6 +92,9 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 	}
 	if report == nil {
 		return err
+	}
+	for _, keyspace := range report.OmittedKeyspaces {
+		printWarning(fmt.Sprintf("the backup omits keyspace %v at that time, so keys with that prefix are neither restored nor deleted", keyspace))
 	}
 	if report.MayOmitRenewals {
 		printWarning("an earlier release recorded this time; if a node or backup create then ran 15a9483, a key that was renewed just before its deadline can be missing")

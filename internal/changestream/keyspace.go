@@ -46,10 +46,11 @@ func (c Coverage) GetName() string { return cmp.Or(c.Keyspace.Name, topology.Glo
 
 // HasKey reports whether key is in the covered keyspace.
 func (c Coverage) HasKey(key []byte) bool {
-	return bytes.HasPrefix(key, []byte(c.Keyspace.Prefix)) && c.findOmitted(key) < 0
+	return bytes.HasPrefix(key, []byte(c.Keyspace.Prefix)) && c.FindOmitted(key) < 0
 }
 
-func (c Coverage) findOmitted(key []byte) int {
+// FindOmitted returns the index in Omitted of the regional keyspace that has key, or -1.
+func (c Coverage) FindOmitted(key []byte) int {
 	return slices.IndexFunc(c.Omitted, func(omitted KeyspaceName) bool {
 		return omitted.Prefix != "" && bytes.HasPrefix(key, []byte(omitted.Prefix))
 	})
@@ -70,7 +71,7 @@ func (c Coverage) Describe() string {
 // CheckPattern returns an error if every match of a glob pattern is in an omitted keyspace.
 func (c Coverage) CheckPattern(pattern string) error {
 	prefix := residency.GetLiteralPrefix([]byte(pattern))
-	if index := c.findOmitted(prefix); index >= 0 {
+	if index := c.FindOmitted(prefix); index >= 0 {
 		return fmt.Errorf("the pattern matches only keys of keyspace %v, but keyspace %s is selected", c.Omitted[index], c.GetName())
 	}
 	if !c.HasKey(prefix) && !strings.HasPrefix(c.Keyspace.Prefix, string(prefix)) {
@@ -95,6 +96,9 @@ func (c *Client) GetCoverage() (coverage Coverage) {
 	}
 	return coverage
 }
+
+// SupportsKeyspaceFence is that of the configuration that the reads have found.
+func (c *Client) SupportsKeyspaceFence() bool { return c.getCluster().SupportsKeyspaceFence() }
 
 func (c *Client) reportOmission() {
 	if description := c.GetCoverage().Describe(); description != "" && c.options.ReportOmission != nil {

@@ -120,8 +120,8 @@ func (r *router) listRetainingNodes() (nodes []*topology.Node) {
 // ChangedPatternsPrefix starts the message of a node at which the user's key patterns are not those of the request.
 const ChangedPatternsPrefix = "the key patterns of user "
 
-// IsChangedPatternsError reports whether err is such a node's response.
-func IsChangedPatternsError(err error) bool {
+// isChangedPatternsError reports whether err is such a node's response.
+func isChangedPatternsError(err error) bool {
 	response, isResponse := errors.AsType[*adminhttp.ResponseError](err)
 	return isResponse && strings.HasPrefix(response.Message, ChangedPatternsPrefix)
 }

@@ -91,7 +91,9 @@ func (c changeSource) CreateStoreBarrier(rangeID topology.RangeID) replica.Store
 	return c.server.getEngines().CreateStoreBarrier(rangeID)
 }
 
-func (c changeSource) ReadWallTime() clock.Interval { return c.server.getEngines().ReadWallTime() }
+func (c changeSource) ReadWallTime(rangeID topology.RangeID) clock.Interval {
+	return c.server.getEngines().ReadWallTime(rangeID)
+}
 
 // DecompressRecord implements changeserver.Node.
 func (c changeSource) DecompressRecord(rangeID topology.RangeID, record *storage.Record, buffer []byte) ([]byte, error) {

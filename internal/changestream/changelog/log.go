@@ -20,7 +20,7 @@ const (
 // blockStart identifies a block, which is a sequence of whole records.
 type blockStart struct {
 	offset int64
-	// time is an upper bound, in Unix nanoseconds, of when the entries of all earlier blocks became visible.
+	// time is an upper bound, in Unix nanoseconds, of when the entries of all earlier blocks became visible, each in the time of its keyspace.
 	time int64
 }
 
@@ -45,6 +45,8 @@ type Log struct {
 	endOffset          int64
 	// heads has the last visible position of each range.
 	heads []storage.Position
+	// appendTimes has, for each keyspace, the last bounded time of an Append. Their voters' clocks may disagree.
+	appendTimes [1 + topology.MaxKeyspaceCount]int64
 }
 
 // NewLog returns a log that keeps about as many bytes as memory has, most of them in it. Without an
@@ -68,19 +70,25 @@ func (l *Log) SetHead(rangeID topology.RangeID, position storage.Position) {
 	l.heads[rangeID] = position
 }
 
-// Append copies records, whose entries are visible. readTime returns the current wall time.
-func (l *Log) Append(records []Record, readTime func() clock.Interval) {
+// Append copies records of one keyspace, whose entries are visible. readTime returns the current wall time of its voters.
+func (l *Log) Append(keyspace topology.KeyspaceID, records []Record, readTime func() clock.Interval) {
 	l.appendMutex.Lock()
 	defer l.appendMutex.Unlock()
 	l.mutex.Lock()
 	l.evictBlocks()
 	isRetaining := l.archive == nil || l.archive.isRetaining() // Under the mutex, so that it holds after a new reader's CopyHeads.
+	var now clock.Interval
+	if isRetaining {
+		if now = readTime(); now.Latest != clock.Unbounded.Latest {
+			l.appendTimes[keyspace] = now.Latest
+		}
+	}
 	for index := range records {
 		record := &records[index]
 		if l.heads[record.Range] = record.Position; !isRetaining {
 			continue
 		}
-		last := l.reserveBytes(maxHeaderBytes+len(record.Data), readTime)
+		last := l.reserveBytes(maxHeaderBytes+len(record.Data), now.Latest)
 		last.records = record.appendTo(last.records)
 		l.endOffset = last.getEndOffset()
 	}
@@ -101,9 +109,9 @@ func (l *Log) evictBlocks() {
 }
 
 // reserveBytes returns the last block, which has capacity for size bytes.
-func (l *Log) reserveBytes(size int, readTime func() clock.Interval) *block {
+func (l *Log) reserveBytes(size int, latestTime int64) *block {
 	if count := len(l.blocks); count == 0 || cap(l.blocks[count-1].records)-len(l.blocks[count-1].records) < size {
-		next := block{blockStart: blockStart{l.endOffset, readTime().Latest}}
+		next := block{blockStart: blockStart{l.endOffset, max(latestTime, slices.Max(l.appendTimes[:]))}}
 		if spareCount := len(l.spareRecords); spareCount > 0 && size <= l.blockBytes {
 			next.records, next.isReused, l.spareRecords = l.spareRecords[spareCount-1], true, l.spareRecords[:spareCount-1]
 		} else {

@@ -51,7 +51,7 @@ func (l testLog) appendEntries(firstIndex, lastIndex uint64) {
 	for index := firstIndex; index <= lastIndex; index++ {
 		batch = append(batch, Record{Position: storage.Position{Term: 1, Index: index}, PreviousTerm: 1, Data: buildData(index)})
 		if index == lastIndex || random.IntN(3) == 0 {
-			l.Append(batch, func() clock.Interval { return clock.Interval{Latest: int64(index)} })
+			l.Append(0, batch, func() clock.Interval { return clock.Interval{Latest: int64(index)} })
 			batch = nil
 		}
 	}
@@ -194,7 +194,7 @@ func BenchmarkAppend(b *testing.B) {
 				if count%100 == 0 {
 					require.NoError(b, archive.Maintain(time.Now(), 256<<20, 1<<30))
 				}
-				l.Append(batch, func() clock.Interval { return clock.Unbounded })
+				l.Append(0, batch, func() clock.Interval { return clock.Unbounded })
 			}
 		})
 	}

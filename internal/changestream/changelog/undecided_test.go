@@ -16,7 +16,7 @@ func TestRecordsFromBeforeTheDecisionToRetainReachTheArchive(t *testing.T) {
 	log := NewLog(1, make([]byte, 4<<10), archive)
 	appendRecords := func(count int) {
 		for range count {
-			log.Append([]Record{{Data: make([]byte, 200)}}, func() clock.Interval { return clock.Interval{} })
+			log.Append(0, []Record{{Data: make([]byte, 200)}}, func() clock.Interval { return clock.Interval{} })
 		}
 	}
 	archive.SetUndecided(true)

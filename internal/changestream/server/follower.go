@@ -52,6 +52,8 @@ type Follower struct {
 	log        *changelog.Log
 	isSelected func(*storage.Write) bool
 	ranges     []*followedRange // Indexed by range, and nil unless it is followed.
+	// clockRange is any range of the keyspace, which is the same for all followed ranges.
+	clockRange topology.RangeID
 
 	offset, endOffset int64
 	heads             []storage.Position // At endOffset.
@@ -69,7 +71,10 @@ type Follower struct {
 // of a time that has certainly followed the call.
 func NewFollower(leases Leases, log *changelog.Log, cursors []changestream.Progress, isSelected func(*storage.Write) bool) *Follower {
 	f := &Follower{leases: leases, log: log, isSelected: isSelected}
-	f.startTime = readLatestTime(leases)
+	if len(cursors) > 0 {
+		f.clockRange = cursors[0].Range
+	}
+	f.startTime = readLatestTime(leases, f.clockRange)
 	f.heads, f.endOffset = log.CopyHeads(nil)
 	f.ranges = make([]*followedRange, len(f.heads))
 	startTime := int64(math.MaxInt64)
@@ -97,8 +102,8 @@ func (f *Follower) MarkMovedRanges(rangeIDs []topology.RangeID) {
 // StartRound begins a round. If isProving, it also advances the complete time of each range, or refuses the range.
 func (f *Follower) StartRound(isProving bool) {
 	if f.isProving = isProving; isProving {
-		completeTime := readCompleteTime(f.leases)
-		f.startTime = cmp.Or(f.startTime, readLatestTime(f.leases))
+		completeTime := readCompleteTime(f.leases, f.clockRange)
+		f.startTime = cmp.Or(f.startTime, readLatestTime(f.leases, f.clockRange))
 		for _, followed := range f.ranges {
 			if followed == nil {
 				continue

@@ -24,12 +24,14 @@ func (expiredLeases) CreateStoreBarrier(topology.RangeID) replica.StoreBarrier {
 	return replica.StoreBarrier{}
 }
 
-func (expiredLeases) ReadWallTime() clock.Interval { return clock.Interval{} }
+func (expiredLeases) ReadWallTime(topology.RangeID) clock.Interval { return readZeroTime() }
+
+func readZeroTime() clock.Interval { return clock.Interval{} }
 
 // A node that was partitioned during a forced recovery has no lease, and retains the records that the recovery discarded.
 func TestFollowerWithoutLeaseDoesNotAdvanceCursor(t *testing.T) {
 	log := changelog.NewLog(1, make([]byte, 4<<10), nil)
-	log.Append([]changelog.Record{{Position: storage.Position{Term: 1, Index: 8}, PreviousTerm: 1}}, expiredLeases{}.ReadWallTime)
+	log.Append(0, []changelog.Record{{Position: storage.Position{Term: 1, Index: 8}, PreviousTerm: 1}}, readZeroTime)
 	cursors := []changestream.Progress{{RangeCursor: changestream.RangeCursor{Term: 1, Index: 7}}}
 	follower := NewFollower(expiredLeases{}, log, cursors, func(*storage.Write) bool { return true })
 	var refusals []changestream.Refusal
@@ -50,7 +52,7 @@ func TestFollowerWithoutLeaseDoesNotAdvanceCursor(t *testing.T) {
 
 func TestFormerHolderSendsItsHistoryAndThenRefuses(t *testing.T) {
 	log := changelog.NewLog(1, make([]byte, 4<<10), nil)
-	log.Append([]changelog.Record{{Position: storage.Position{Term: 1, Index: 8}, PreviousTerm: 1}}, expiredLeases{}.ReadWallTime)
+	log.Append(0, []changelog.Record{{Position: storage.Position{Term: 1, Index: 8}, PreviousTerm: 1}}, readZeroTime)
 	follower := NewFollower(expiredLeases{}, log, []changestream.Progress{{RangeCursor: changestream.RangeCursor{Term: 1, Index: 7}}}, nil)
 	follower.MarkMovedRanges([]topology.RangeID{0, 9})
 	follower.StartRound(true)
@@ -79,7 +81,7 @@ func TestFollowerBoundsDecompressedFramesAndStopsAtDeletedDictionary(t *testing.
 	for index, value := range []string{"a", "b", "c", "", "e"} {
 		write := storage.Write{Key: []byte("key"), Record: storage.Record{Value: []byte(value), Exists: true, Encoding: storage.PlainString.GetCompressed()}}
 		data := rangelog.EncodeCommand(rangelog.RequestID{}, rangelog.Schedule{}, nil, []storage.Write{write})
-		log.Append([]changelog.Record{{Position: storage.Position{Term: 1, Index: uint64(8 + index)}, PreviousTerm: 1, Data: data}}, expiredLeases{}.ReadWallTime)
+		log.Append(0, []changelog.Record{{Position: storage.Position{Term: 1, Index: uint64(8 + index)}, PreviousTerm: 1, Data: data}}, readZeroTime)
 	}
 	cursors := []changestream.Progress{{RangeCursor: changestream.RangeCursor{Term: 1, Index: 7}}}
 	follower := NewFollower(fakeDictionaries{}, log, cursors, func(*storage.Write) bool { return true })

@@ -10,10 +10,11 @@ import (
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
-// Leases has the methods of replica.Engine that prove a cut complete, and decode its values. They are safe for concurrent use.
+// Leases has the methods of replica.EngineSet that prove a cut complete, and decode its values. They are safe for concurrent use.
 type Leases interface {
 	CreateStoreBarrier(topology.RangeID) replica.StoreBarrier
-	ReadWallTime() clock.Interval
+	// ReadWallTime has one result for all ranges of a keyspace.
+	ReadWallTime(topology.RangeID) clock.Interval
 	DecompressRecord(_ topology.RangeID, _ *storage.Record, buffer []byte) ([]byte, error)
 }
 
@@ -27,18 +28,18 @@ type Proof struct {
 
 // CreateProof returns a proof for the present, which holds once its barrier is stored.
 func CreateProof(leases Leases, rangeID topology.RangeID) Proof {
-	completeTime := readCompleteTime(leases)
+	completeTime := readCompleteTime(leases, rangeID)
 	return Proof{leases.CreateStoreBarrier(rangeID), completeTime}
 }
 
 // readCompleteTime returns the last millisecond that has certainly ended.
-func readCompleteTime(leases Leases) changestream.Time {
-	return convertTime(leases.ReadWallTime().Earliest) - 1
+func readCompleteTime(leases Leases, rangeID topology.RangeID) changestream.Time {
+	return convertTime(leases.ReadWallTime(rangeID).Earliest) - 1
 }
 
 // readLatestTime returns a millisecond that is not before the present, or zero without an upper bound.
-func readLatestTime(leases Leases) changestream.Time {
-	if now := leases.ReadWallTime(); now.IsBounded() {
+func readLatestTime(leases Leases, rangeID topology.RangeID) changestream.Time {
+	if now := leases.ReadWallTime(rangeID); now.IsBounded() {
 		return convertTime(now.Latest)
 	}
 	return 0

@@ -23,7 +23,7 @@ import (
 // unleasedNode belongs to cluster 7, and has no lease on any of its two ranges.
 type unleasedNode struct{ Leases }
 
-func (unleasedNode) ReadWallTime() clock.Interval { return clock.Unbounded }
+func (unleasedNode) ReadWallTime(topology.RangeID) clock.Interval { return clock.Unbounded }
 
 func (unleasedNode) CreateStoreBarrier(topology.RangeID) replica.StoreBarrier {
 	return replica.StoreBarrier{}

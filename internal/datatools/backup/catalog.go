@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
@@ -13,6 +15,8 @@ import (
 
 // pageFileCount bounds the part of the catalog that each commit writes again.
 const pageFileCount = 128
+
+const pageExtension = "page"
 
 type segmentKind string
 
@@ -91,7 +95,46 @@ func (c *catalog) deleteUnreferenced(ctx context.Context, names []string) error 
 		isReferenced[reference.Name] = true
 	}
 	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return isReferenced[name] })
-	return runConcurrently(ctx, len(names), transferCount, func(ctx context.Context, index int) error { return c.store.DeleteObject(ctx, names[index]) })
+	// The pages go last, because listReplacedFiles needs them after an interruption.
+	for _, group := range [][]string{slices.DeleteFunc(slices.Clone(names), isPageName), selectPageNames(names)} {
+		if err := runConcurrently(ctx, len(group), transferCount, func(ctx context.Context, index int) error { return c.store.DeleteObject(ctx, group[index]) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func isPageName(name string) bool { return strings.HasSuffix(name, "."+pageExtension) }
+
+func selectPageNames(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isPageName(name) })
+}
+
+// listReplacedFiles returns the pages among names that the catalog lacks, and their files that were once committed.
+// The listing of names must precede a write of the manifest, which excludes a later commit of such a page.
+func (c *catalog) listReplacedFiles(ctx context.Context, names []string) ([]string, error) {
+	pageNames := slices.DeleteFunc(selectPageNames(names), func(name string) bool {
+		return slices.ContainsFunc(c.Pages, func(page objectReference) bool { return page.Name == name })
+	})
+	fileNames := make([][]string, len(pageNames))
+	err := runConcurrently(ctx, len(pageNames), transferCount, func(ctx context.Context, index int) error {
+		content, err := c.store.GetObject(ctx, pageNames[index])
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		var segments []segment
+		if content, err = decompressor.DecodeAll(content, nil); err == nil && json.Unmarshal(content, &segments) == nil { // A damaged page names nothing.
+			for _, next := range segments {
+				for _, file := range next.Files {
+					if next.Sequence <= c.LastSequence {
+						fileNames[index] = append(fileNames[index], file.Name)
+					}
+				}
+			}
+		}
+		return nil
+	})
+	return append(slices.Concat(fileNames...), pageNames...), err
 }
 
 func (m *manifest) hasFullPage() bool {
@@ -115,5 +158,5 @@ func (w *objectWriter) writePage(ctx context.Context, segments []segment) (objec
 	if err != nil {
 		return objectReference{}, err
 	}
-	return w.writeObject(ctx, "page", content, Recipients{})
+	return w.writeObject(ctx, pageExtension, content, Recipients{})
 }

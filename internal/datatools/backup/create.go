@@ -36,6 +36,7 @@ type Cluster interface {
 	GetRangeCount() int
 	GetKeyPatterns() []string
 	GetCoverage() changestream.Coverage
+	SupportsKeyspaceFence() bool
 	GetCurrentCursor(ctx context.Context) (*changestream.Cursor, error)
 	Read(ctx context.Context, options changestream.ReadOptions, consumer changestream.Consumer) error
 }

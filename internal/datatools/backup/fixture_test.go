@@ -93,7 +93,10 @@ type modelValue struct {
 
 // modelCluster implements Cluster with one log for all ranges. Each entry, and each checkpoint, takes one millisecond.
 type modelCluster struct {
-	coverage    changestream.Coverage
+	// coverageMutex is separate because consumers call GetCoverage.
+	coverageMutex sync.Mutex
+	coverage      changestream.Coverage
+
 	id          uint64
 	rangeCount  int
 	keyPatterns []string
@@ -116,8 +119,14 @@ func (c *modelCluster) GetClusterID() uint64     { return c.id }
 func (c *modelCluster) GetRangeCount() int       { return c.rangeCount }
 func (c *modelCluster) GetKeyPatterns() []string { return c.keyPatterns }
 
-func (c *modelCluster) GetCoverage() changestream.Coverage { return c.coverage }
-func (c *modelCluster) getLastIndex() uint64               { return uint64(len(c.log) - 1) }
+func (c *modelCluster) SupportsKeyspaceFence() bool { return true }
+func (c *modelCluster) getLastIndex() uint64        { return uint64(len(c.log) - 1) }
+
+func (c *modelCluster) GetCoverage() changestream.Coverage {
+	c.coverageMutex.Lock()
+	defer c.coverageMutex.Unlock()
+	return c.coverage
+}
 
 func (c *modelCluster) writeRecord(record changestream.Record) changestream.Time {
 	return c.appendChange(changestream.Change{Record: record})
@@ -255,6 +264,11 @@ func (c *modelCluster) sendSnapshot(snapshot changestream.Snapshot, startIndex u
 }
 
 func (c *modelCluster) executeRequest(request *command.Request) ([]byte, error) {
+	if coverage := c.GetCoverage(); !coverage.HasKey(request.Keys[0]) { // The key's leader is that of another keyspace.
+		if err := request.CheckFenceKeyspace(coverage.Omitted[0].Name); err != nil {
+			return command.AppendError(nil, err), nil
+		}
+	}
 	c.mutex.Lock()
 	record, now := storage.Record{Version: c.tombstoneFloor}, int64(c.now)*int64(time.Millisecond)
 	for _, change := range c.log {

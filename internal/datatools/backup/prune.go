@@ -40,7 +40,8 @@ func Prune(ctx context.Context, store objectstore.Store, identities Identities, 
 	return pruned.buildSummary(), pruned.deleteUnreferenced(ctx, oldNames)
 }
 
-// takeOverPruning fences off the earlier runs, and deletes what they have not committed. All segments of the result are in pages.
+// takeOverPruning fences off the earlier runs, and deletes what they have not committed, or have replaced and not deleted.
+// All segments of the result are in pages.
 func takeOverPruning(ctx context.Context, objects *objectWriter, identities Identities) (*catalog, error) {
 	if _, err := loadManifest(ctx, objects.store); err != nil { // updateManifest would create one.
 		return nil, err
@@ -68,7 +69,11 @@ func takeOverPruning(ctx context.Context, objects *objectWriter, identities Iden
 	if err != nil {
 		return nil, err
 	}
-	return current, current.deleteUnreferenced(ctx, pruneRun.selectNames(names))
+	replacedNames, err := current.listReplacedFiles(ctx, slices.Concat(createRun.selectNames(names), pruneRun.selectNames(names)))
+	if err != nil {
+		return nil, err
+	}
+	return current, current.deleteUnreferenced(ctx, slices.Concat(createRun.selectNames(replacedNames), pruneRun.selectNames(names)))
 }
 
 func (m *manifest) findOldestKeptPoint(cutoff time.Time) (restorePoint, error) {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/retry"
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/datatools/bulk"
@@ -17,6 +18,8 @@ import (
 	"github.com/leasekv/leasekv/internal/datatools/spill"
 	"github.com/leasekv/leasekv/internal/redis/glob"
 )
+
+const coverageCheckInterval = 100 * time.Millisecond
 
 // RestoreJob makes the matching keys of a cluster what they were at one time. It leaves those that are written after it begins.
 type RestoreJob struct {
@@ -50,6 +53,8 @@ type RestoreJob struct {
 	Progress      Progress
 
 	cancel context.CancelCauseFunc
+	// coverage is that of Cluster before the start was read.
+	coverage changestream.Coverage
 	// runStart precedes this run's reads and writes.
 	runStart *changestream.Cursor
 	fence    *writeFence
@@ -60,7 +65,8 @@ type RestoreJob struct {
 // Run writes nothing until it has verified every file that it needs. It succeeds once each key has an outcome.
 // The report is nil if it failed before the first write.
 func (j *RestoreJob) Run(ctx context.Context) (_ *RestoreReport, err error) {
-	if err := j.Cluster.GetCoverage().CheckPattern(j.Match); err != nil {
+	j.coverage = j.Cluster.GetCoverage()
+	if err := j.coverage.CheckPattern(j.Match); err != nil {
 		return nil, refusalError{err}
 	}
 	j.Progress.beginStep("reading the cluster's position", 0)
@@ -85,6 +91,9 @@ func (j *RestoreJob) Run(ctx context.Context) (_ *RestoreReport, err error) {
 		return nil, err
 	}
 	defer j.fence.Close()
+	if j.Cluster.SupportsKeyspaceFence() {
+		j.fence.indexSuffix = "@" + j.coverage.GetName()
+	}
 	var follower sync.WaitGroup
 	defer follower.Wait()
 	ctx, j.cancel = context.WithCancelCause(ctx)
@@ -92,8 +101,15 @@ func (j *RestoreJob) Run(ctx context.Context) (_ *RestoreReport, err error) {
 	follower.Go(func() {
 		j.cancel(fmt.Errorf("follow the cluster's deletions: %w", j.fence.followDeletions(ctx, j.Cluster, j.Match)))
 	})
+	follower.Go(func() {
+		for retry.Sleep(ctx, coverageCheckInterval) == nil {
+			if err := j.checkCoverage(); err != nil {
+				j.cancel(err)
+			}
+		}
+	})
 	err = j.restoreKeys(ctx)
-	return j.report, cmp.Or(context.Cause(ctx), err)
+	return j.report, cmp.Or(context.Cause(ctx), j.checkCoverage(), err)
 }
 
 func (j *RestoreJob) restoreKeys(ctx context.Context) error {
@@ -102,7 +118,8 @@ func (j *RestoreJob) restoreKeys(ctx context.Context) error {
 		return err
 	}
 	defer state.Close()
-	if err := j.checkTargetKeyspace(state.catalog.manifest); err != nil {
+	scope, err := j.createScope(state.catalog.manifest)
+	if err != nil {
 		return err
 	}
 	if j.ReportSource != nil {
@@ -111,17 +128,16 @@ func (j *RestoreJob) restoreKeys(ctx context.Context) error {
 		}
 	}
 	state.expiryTime = max(state.expiryTime, j.fence.beganAt)
-	target := j.Cluster.GetCoverage()
 	isMatch := func(key []byte) bool {
-		return (j.Match == "" || glob.Match([]byte(j.Match), key)) && matchesPatterns(state.catalog.KeyPatterns, key) && state.catalog.HasKey(key) && target.HasKey(key)
+		return (j.Match == "" || glob.Match([]byte(j.Match), key)) && matchesPatterns(state.catalog.KeyPatterns, key) && scope.hasKey(key)
 	}
-	if err := j.indexLiveKeys(ctx, state, isMatch); err != nil {
+	if err := j.indexLiveKeys(ctx, state, scope, isMatch); err != nil {
 		return err
 	}
 	if err := state.indexRecords(ctx, isMatch); err != nil {
 		return err
 	}
-	plan := restorePlan{state: state}
+	plan := restorePlan{state: state, scope: scope}
 	if plan.deletions, err = spill.NewTable(); err != nil {
 		return err
 	}
@@ -133,6 +149,9 @@ func (j *RestoreJob) restoreKeys(ctx context.Context) error {
 		}
 		return plan.addKey(key, found)
 	}); err != nil {
+		return err
+	}
+	if err := plan.resolveOmissions(j.acceptsLiveKeys()); err != nil {
 		return err
 	}
 	requiredCursor := j.fence.start
@@ -151,7 +170,7 @@ func matchesPatterns(patterns []string, key []byte) bool {
 }
 
 // indexLiveKeys needs no consistent cut. Each snapshot has the writes before the start, and the restore skips the later ones.
-func (j *RestoreJob) indexLiveKeys(ctx context.Context, state *stateReader, isMatch func([]byte) bool) error {
+func (j *RestoreJob) indexLiveKeys(ctx context.Context, state *stateReader, scope *restoreScope, isMatch func([]byte) bool) error {
 	j.Progress.beginStep("reading the cluster", 0)
 	isRead := make(map[topology.RangeID]bool)
 	err := j.Cluster.Read(ctx, changestream.ReadOptions{Match: j.Match, AcceptsSnapshots: true}, changestream.Consumer{
@@ -161,8 +180,8 @@ func (j *RestoreJob) indexLiveKeys(ctx context.Context, state *stateReader, isMa
 				if isRead[rangeID] || !isMatch(record.Key) || state.hasExpired(record) {
 					continue
 				}
-				if !j.Overwrites && !j.IsDryRun {
-					return refusalError{fmt.Errorf("the cluster has a matching key, %.200q; pass --overwrite to replace and delete keys, or --dry-run to list the changes", record.Key)}
+				if !j.acceptsLiveKeys() && scope.findOmission(record.Key) == nil {
+					return newLiveKeyError(record.Key)
 				}
 				// The real run would delete this expired record itself, and then skip the key.
 				if j.isResumedDryRun() && record.ExpiresAt != 0 && record.ExpiresAt <= j.runStart.Ranges[rangeID].CompleteTime {
@@ -189,25 +208,7 @@ func (j *RestoreJob) indexLiveKeys(ctx context.Context, state *stateReader, isMa
 	return err
 }
 
-// restorePlan is the difference between a backup and a cluster: the selected records of state, and deletions.
-type restorePlan struct {
-	state                         *stateReader
-	deletions                     *spill.Table
-	deletionCount, unchangedCount int64
-}
-
-func (p *restorePlan) addKey(key []byte, found *keyState) error {
-	switch {
-	case !found.isInBackup():
-		p.deletionCount++
-		return p.deletions.AddEntry(key, nil)
-	case found.isLive && found.liveDigest == found.digest:
-		p.unchangedCount++
-	default:
-		p.state.selectRecord(found)
-	}
-	return nil
-}
+func (j *RestoreJob) acceptsLiveKeys() bool { return j.Overwrites || j.IsDryRun }
 
 func (j *RestoreJob) applyPlan(ctx context.Context, plan restorePlan) (err error) {
 	var writer bulk.Submitter
@@ -219,16 +220,25 @@ func (j *RestoreJob) applyPlan(ctx context.Context, plan restorePlan) (err error
 	}
 	j.report = &RestoreReport{Time: plan.state.point.time.ConvertToTime(), IsDryRun: j.IsDryRun, Unchanged: plan.unchangedCount}
 	j.report.MayOmitRenewals = !plan.state.catalog.isKnownExact(plan.state.point.time)
+	j.report.OmittedKeyspaces, j.report.FillsOnly = plan.scope.listOmittedKeyspaces(), plan.scope.fillsOnly
 	j.Progress.beginStep("restoring", plan.state.selectedCount+plan.deletionCount)
 	if err := plan.state.visitSelectedRecords(ctx, max(transferCount, 2*j.NodeCount), func(record changestream.Record, isLive bool) error {
-		if isLive {
+		switch {
+		case !isLive:
+			return j.submitRecord(writer, record, ActionCreate)
+		case plan.scope.fillsOnly:
+			j.addOutcome(KeyOutcome{ActionSkip, record, "the keyspace has another value"})
+			return nil
+		default:
 			return j.submitRecord(writer, record, ActionReplace)
 		}
-		return j.submitRecord(writer, record, ActionCreate)
 	}); err != nil {
 		return err
 	}
 	if err := plan.deletions.VisitPartitions(func(key, _ []byte) error {
+		if plan.scope.isOmitted(key) {
+			return nil
+		}
 		return j.submitRecord(writer, changestream.Record{Key: key}, ActionDelete)
 	}, ctx.Err); err != nil || j.IsDryRun {
 		return err

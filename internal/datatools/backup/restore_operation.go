@@ -53,7 +53,8 @@ func (o *restoreOperation) AppendCommand(buffer []byte, _ bool) []byte {
 	}
 	buffer = protocol.AppendBulk(protocol.AppendHeader(buffer, protocol.KindArray, argumentCount), name)
 	buffer = protocol.AppendBulk(buffer, o.record.Key)
-	for _, number := range []uint64{o.existingIndex, o.absentIndex, uint64(o.record.ExpiresAt)} {
+	buffer = protocol.AppendBulk(buffer, strconv.FormatUint(o.existingIndex, 10)+o.job.fence.indexSuffix)
+	for _, number := range []uint64{o.absentIndex, uint64(o.record.ExpiresAt)} {
 		buffer = protocol.AppendBulk(buffer, strconv.FormatUint(number, 10))
 	}
 	if o.record.Exists {

@@ -73,6 +73,10 @@ type RestoreReport struct {
 	Rejected  int64     `json:"rejected"`
 	// MayOmitRenewals is set unless the backup shows that no leader ran release 15a9483 at Time.
 	MayOmitRenewals bool `json:"may_omit_renewals,omitempty"`
+	// OmittedKeyspaces are those whose keys the cluster would take, but the backup lacks at Time.
+	OmittedKeyspaces []changestream.KeyspaceName `json:"omitted_keyspaces,omitempty"`
+	// FillsOnly is set if the restore writes only absent keys, and so refuses Overwrites.
+	FillsOnly bool `json:"-"`
 	// Outcomes has the first maxListedOutcomeCount arguments of ReportOutcome.
 	Outcomes []json.RawMessage `json:"keys,omitempty"`
 }

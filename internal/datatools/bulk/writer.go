@@ -35,6 +35,9 @@ const (
 	defaultStallTimeout   = time.Minute
 )
 
+// ErrOtherKeyspace means that the selected site or keyspace does not take a key, so that a repetition would fail too.
+var ErrOtherKeyspace = errors.New("the key needs a run with another --site or --keyspace")
+
 // Operation is a write of one key that is safe to repeat. Its methods are called one at a time, concurrently with those of
 // other operations.
 type Operation interface {
@@ -137,6 +140,7 @@ func (w *Writer) Submit(record changestream.Record, operation Operation) error {
 	}
 	slot, err := w.locateKey(record.Key)
 	if err != nil {
+		err = fmt.Errorf("%w; %w", err, ErrOtherKeyspace)
 		w.cancel(err)
 		return err
 	}
@@ -236,7 +240,9 @@ func (p *pendingWrite) HandleReply(encoded []byte, mayHaveRun bool) (isAccepted 
 	var reply protocol.Reply
 	if err := reply.Decode(encoded); err != nil {
 		w.cancel(err)
-	} else if reply.HasErrorCode("OOM", "NOAUTH", "WRONGSITE") || isUserRefusal(encoded) {
+	} else if reply.HasErrorCode("WRONGSITE") {
+		w.cancel(fmt.Errorf("%s; %w", reply.Data, ErrOtherKeyspace))
+	} else if reply.HasErrorCode("OOM", "NOAUTH") || isUserRefusal(encoded) {
 		w.cancel(fmt.Errorf("the cluster refuses the writes: %s", reply.Data))
 	} else if !p.operation.HandleReply(&reply, mayHaveRun) {
 		return false

@@ -44,11 +44,27 @@ func TestTableGroupsEntriesByKey(t *testing.T) {
 	}
 }
 
+func TestKeySetFileGrowsWithItsKeys(t *testing.T) {
+	const keyCount = 30_000
+	set, err := NewKeySet()
+	require.NoError(t, err)
+	defer set.Close()
+	for index := range keyCount {
+		require.NoError(t, set.AddKey(fmt.Append(nil, 2*index)))
+	}
+	require.Less(t, set.getOffset(len(set.hashCounts)-1, hashesPerPage-1), int64(64*keyCount), "the end of the first pages")
+	for index := range 2 * keyCount {
+		isPresent, err := set.HasKey(fmt.Append(nil, index))
+		require.NoError(t, err)
+		require.Equal(t, index%2 == 0, isPresent, index)
+	}
+}
+
 func TestKeySetWithSeveralPagesPerBucket(t *testing.T) {
 	set, err := NewKeySet()
 	require.NoError(t, err)
 	defer set.Close()
-	set.hashCounts = make([]int, 4)
+	set.maxBucketCount = 4
 	for index := 0; index < 4000; index += 2 {
 		require.NoError(t, set.AddKey(fmt.Append(nil, index%2000)))
 	}

@@ -123,9 +123,10 @@ func (s EngineSet) CreateStoreBarrier(rangeID topology.RangeID) StoreBarrier {
 	return s.GetEngine(rangeID).CreateStoreBarrier(rangeID)
 }
 
-// ReadWallTime returns the first bounded result of Engine.ReadWallTime. An engine without ranges has no quorum estimate.
-func (s EngineSet) ReadWallTime() (now clock.Interval) {
-	for _, e := range s {
+// ReadWallTime returns the time of the voters of the range's keyspace: the first bounded result of Engine.ReadWallTime
+// in its engines. An engine without ranges has no quorum estimate.
+func (s EngineSet) ReadWallTime(rangeID topology.RangeID) (now clock.Interval) {
+	for _, e := range s.SelectKeyspace(s.GetEngine(rangeID).GetKeyspace()) {
 		if now = e.ReadWallTime(); now.IsBounded() {
 			break
 		}

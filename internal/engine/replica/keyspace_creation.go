@@ -71,6 +71,8 @@ func (e *Engine) hasForeignKey(request *command.Request) bool {
 func (e *Engine) refuseForeignKeys(request *command.Request, outcome *command.Outcome, when *rangelog.Schedule) {
 	if e.hasForeignKey(request) && !request.IsExpiry() {
 		*outcome, *when = command.Outcome{Reply: replyKeyspaceChanged}, rangelog.Schedule{}
+	} else if err := request.CheckFenceKeyspace(e.cluster.GetKeyspace(e.GetKeyspace()).GetName()); err != nil {
+		*outcome, *when = command.Outcome{Reply: command.AppendError(nil, err)}, rangelog.Schedule{}
 	}
 }
 

@@ -85,7 +85,7 @@ func (e *Engine) runAfterUpdates(work func() error, done func()) {
 	e.stateWriter.changes = make([]changelog.Record, 0, len(changes))
 	e.options.DiskLedger.AddUnstoredBytes(batchBytes)
 	e.run(StateQueue, func() error {
-		e.options.Changes.Append(changes, e.ReadWallTime) // First, so that a killed process leaves no gap.
+		e.options.Changes.Append(e.GetKeyspace(), changes, e.ReadWallTime) // First, so that a killed process leaves no gap.
 		e.archiveDictionaries(updates)
 		if err := e.applyBatch(updates, batchNumber); err != nil {
 			return fmt.Errorf("apply %d updates to the store: %w", len(updates), err)

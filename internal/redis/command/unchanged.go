@@ -33,7 +33,11 @@ type unchangedArguments struct{ index, absentIndex, expiresAt int64 }
 func parseUnchangedArguments(o *operation) (parsed unchangedArguments, err error) {
 	var numbers [3]int64
 	for index, name := range [...]string{"index", "absent-index", "expires-at"} {
-		if numbers[index], err = ParseInteger(o.arguments[2+index]); err != nil || numbers[index] < 0 {
+		argument := o.arguments[2+index]
+		if index == 0 {
+			argument, _, _ = splitFenceIndex(argument)
+		}
+		if numbers[index], err = ParseInteger(argument); err != nil || numbers[index] < 0 {
 			return parsed, fmt.Errorf("ERR %s is %.32q, expected a non-negative integer", name, o.arguments[2+index])
 		}
 	}

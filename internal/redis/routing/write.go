@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"bytes"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -177,6 +178,9 @@ func (write *Write) postponeRetry(now instant) {
 func (w *Writer) handleReply(a *writeAttempt, source *Node, reply []byte) {
 	write, outcome := a.write, protocol.ClassifyReply(reply)
 	write.attempt = nil
+	if w.router.options.ReachesAllKeyspaces && bytes.HasPrefix(reply, []byte("-WRONGSITE ")) {
+		outcome = protocol.Unavailable // The site has left the keyspace since its last probe.
+	}
 	if a.ResendRule.isDeduplicated() && write.mayHaveRun && !outcome.IsTransient() {
 		// An error may come from before the ID key or the record was read. It then says nothing of the earlier attempt.
 		if failure := findError(a.Encoding, reply); failure != nil {

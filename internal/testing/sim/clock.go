@@ -125,11 +125,11 @@ func (s *simulation) restoreClockMajority() {
 		voters := s.cluster.GetVoters(rangeID)
 		hasMajority = hasMajority && 2*len(slices.DeleteFunc(slices.Clone(voters), isFaulty)) > len(voters)
 	}
-	if hasMajority || !slices.ContainsFunc(s.listProcesses(), func(p *process) bool { return !p.engine.ReadWallTime().IsBounded() }) {
+	if hasMajority || !slices.ContainsFunc(s.listProcesses(), func(p *process) bool { return !p.engine.ReadWallTime(0).IsBounded() }) {
 		return
 	}
 	for _, p := range s.listProcesses() {
-		s.tracef("node %d has the interval %+v, and gets a correct source", p.node.id, p.engine.ReadWallTime())
+		s.tracef("node %d has the interval %+v, and gets a correct source", p.node.id, p.engine.ReadWallTime(0))
 		p.node.sourceError = sourceError{}
 	}
 }

@@ -60,7 +60,7 @@ var clockScenarios = []scenario{
 		s.restartWithSourceError(2, -time.Hour)
 		s.checkWrites()
 		for _, p := range s.listProcesses() {
-			if wall := p.engine.ReadWallTime(); wall.IsBounded() || wall.Earliest > wallEpoch {
+			if wall := p.engine.ReadWallTime(0); wall.IsBounded() || wall.Earliest > wallEpoch {
 				s.failf("clock-status", "node %d has the interval %+v, expected one that contains both sources", p.node.id, wall)
 			}
 		}

@@ -22,7 +22,7 @@ func TestFollowerOmitsRecordOfReplacedHistory(t *testing.T) {
 		head := heads[0]
 		for term, expectedProgressCount := range map[uint64]int{head.Term: 1, head.Term + 1: 0} {
 			log := changelog.NewLog(s.rangeCount, make([]byte, changeHistoryBytes), nil)
-			log.Append([]changelog.Record{{Position: storage.Position{Term: term, Index: head.Index}, PreviousTerm: head.Term}}, source.engine.ReadWallTime)
+			log.Append(0, []changelog.Record{{Position: storage.Position{Term: term, Index: head.Index}, PreviousTerm: head.Term}}, source.engine.GetEngine(0).ReadWallTime)
 			cursors := []changestream.Progress{{RangeCursor: changestream.RangeCursor{Term: head.Term, Index: head.Index - 1}}}
 			follower := changeserver.NewFollower(source.engine, log, cursors, func(*storage.Write) bool { return true })
 			follower.StartRound(false)

@@ -14,6 +14,7 @@ import (
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/engine/settingssync"
 	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
 // TestKeyspaceSeeds runs a fiftieth of the seeds of TestSeeds, and at least six, with a regional keyspace.
@@ -166,6 +167,17 @@ var keyspaceScenarios = []scenario{
 			s.failf("hidden-key", "%v follows the reservation of its prefix", op)
 		}
 		s.createKeyspace()
+	}},
+	{"restore-fence-crosses-a-creation", 3, 3, useLaterKeyspace, func(s *simulation) {
+		s.createKeyspace()
+		s.checkWrites()
+		for _, expected := range [][2]string{{topology.GlobalKeyspaceName, "-ERR index is of keyspace"}, {keyspaceName, ":1"}} {
+			request := s.parseSlotCommand("SETIFUNCHANGED", []byte("99999@"+expected[0]), []byte("99999"), []byte("0"), []byte("old"))
+			reply := s.submitRequest(4, request, command.PipelinedPriority)
+			if s.runUntil(func() bool { return *reply != "" }); !strings.HasPrefix(*reply, expected[1]) {
+				s.failf("restore-fence", "the reply for indexes of keyspace %s is %q, expected %q", expected[0], *reply, expected[1])
+			}
+		}
 	}},
 	{"crash-loses-a-new-keyspace", 3, 3, useLaterKeyspace, func(s *simulation) {
 		s.createKeyspace()
