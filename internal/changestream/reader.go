@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/admin/adminhttp"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
@@ -191,7 +193,13 @@ func (r *reader) receiveProbeResult(ctx context.Context, result probeResult) err
 		r.retainedAt = time.Time{}
 		r.probeNodes(ctx) // New holders must retain the history before the former ones stop receiving it.
 	}
-	if result.reply.CanServe && slices.EqualFunc(result.reply.KeyPatterns, r.client.initial.KeyPatterns, bytes.Equal) {
+	if !slices.EqualFunc(result.reply.KeyPatterns, r.client.initial.KeyPatterns, bytes.Equal) {
+		// A change ends a running response without a cause, and a failed node gets no further request that it could refuse.
+		refusal := &adminhttp.ResponseError{StatusCode: http.StatusForbidden, Message: fmt.Sprintf("%s%q have changed during the read", ChangedPatternsPrefix, r.client.GetUserName())}
+		if isPermanent, err := r.recordFailure(result.node, refusal); isPermanent {
+			return err
+		}
+	} else if result.reply.CanServe {
 		delete(r.failedNodes, result.node.ID)
 	}
 	return nil

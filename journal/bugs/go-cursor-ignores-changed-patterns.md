@@ -6,4 +6,6 @@
 
 **Fix.** Both use `changestream.SavedCursor`, which validates the cursor and compares the patterns. A cursor of the released client has none, and adopts the present ones.
 
+Its test showed a second bug. A change during a read ends the response without a cause, and the reader sent no further request to a node with other patterns. If that left too few nodes to refuse it, the read failed after a minute with `EOF`. A probe that shows other patterns now counts as that node's refusal.
+
 **Test.** `TestGoCursorReportsChangedKeyPatternsOnce`.

@@ -47,8 +47,6 @@ func (j *RestoreJob) createScope(m *manifest) (*restoreScope, error) {
 		return nil, refusalError{fmt.Errorf("the backup is of keyspace %v; pass --keyspace with the keyspace that must receive its keys", m.Keyspace)}
 	case !s.hasKey([]byte(s.source.Keyspace.Prefix)) && !s.hasKey([]byte(s.target.Keyspace.Prefix)):
 		return nil, s.newDisjointError()
-	case s.fillsOnly && j.Overwrites:
-		return nil, refusalError{fmt.Errorf("the backup began before keyspace %s existed, so it may only fill absent keys of that keyspace; omit --overwrite", s.target.GetName())}
 	default:
 		return s, nil
 	}

@@ -154,6 +154,9 @@ func (j *RestoreJob) restoreKeys(ctx context.Context) error {
 	if err := plan.resolveOmissions(j.acceptsLiveKeys()); err != nil {
 		return err
 	}
+	if scope.fillsOnly && j.Overwrites {
+		return refusalError{fmt.Errorf("the backup began before keyspace %s existed, so it may only fill absent keys of that keyspace; omit --overwrite", scope.target.GetName())}
+	}
 	requiredCursor := j.fence.start
 	if j.isResumedDryRun() {
 		requiredCursor = j.runStart
