@@ -130,6 +130,9 @@ func (c *Client) CompareAndDelete(ctx context.Context, key string, expected []by
 
 // Delete deletes keys, and returns how many existed. It is atomic, and is resent, only if they have one hash tag.
 func (c *Client) Delete(ctx context.Context, keys ...string) (deletedCount int, err error) {
+	if c.requiresOnce.Load() && len(keys) > 0 && !isOneSlot(keys) {
+		return c.deleteBySlot(ctx, keys)
+	}
 	result, err := c.RunCommand(ctx, NewDelete(keys...))
 	if cause, _ := errors.AsType[ServerError](err); strings.Contains(string(cause), "require_once") && !isOneSlot(keys) {
 		return c.deleteBySlot(ctx, keys)
@@ -137,7 +140,7 @@ func (c *Client) Delete(ctx context.Context, keys ...string) (deletedCount int, 
 	return int(result.Integer), err
 }
 
-// deleteBySlot sends commands that ONCE accepts.
+// deleteBySlot sends commands that can be deduplicated.
 func (c *Client) deleteBySlot(ctx context.Context, keys []string) (deletedCount int, err error) {
 	results, err := c.RunPipeline(ctx, splitBySlot(kindWrite, "DEL", keys)...)
 	mayHaveEffect := false

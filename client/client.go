@@ -51,9 +51,9 @@ type Options struct {
 	TLSConfig *tls.Config
 	// UserName is "app" by default, in a cluster with users.
 	UserName, Password string
-	// ResendsAllWrites puts even a plain SET or MSET under ONCE, so that the failure of a node does not end it with
-	// ErrUncertain. It is off because every node then applies three records for each such write, in place of one
-	// (journal/go-client.md). Turn it on in a program that writes little and does not repeat failed writes.
+	// ResendsAllWrites gives even a plain SET or MSET a deduplication record, so that the failure of a node does not end it with
+	// ErrUncertain. It is off because the leader then reads before each such write, and every node applies two records in place of one
+	// (journal/deduplication-records.md). Turn it on in a program that writes little and does not repeat failed writes.
 	ResendsAllWrites bool
 	// IsHighPriority makes every write urgent: in an overload it is admitted first, up to about 500 small writes a second at
 	// each leader. Use it in a second Client, for the few writes that must not wait. The nodes must support CLIENT PRIORITY HIGH.
@@ -65,17 +65,20 @@ type Options struct {
 
 // Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
-	site          string
-	configuration *config.Config // Nil without Options.ConfigPath.
-	identity      routing.Identity
-	getTLSConfig  func() (*tls.Config, error) // Nil without TLS.
-	router        *routing.Router
-	reader        *routing.Reader
-	writer        *routing.Writer
-	// wrapsAllWrites is also set once a node has said that the user must use ONCE.
-	wrapsAllWrites atomic.Bool
-	readCalls      sync.Pool // Of *readCall.
-	specsByName    sync.Map  // Of commandSpec.
+	site             string
+	configuration    *config.Config // Nil without Options.ConfigPath.
+	identity         routing.Identity
+	getTLSConfig     func() (*tls.Config, error) // Nil without TLS.
+	router           *routing.Router
+	reader           *routing.Reader
+	writer           *routing.Writer
+	resendsAllWrites bool
+	// requiresOnce is set once a node has said that the user has require_once.
+	requiresOnce  atomic.Bool
+	recordSupport recordSupport
+	sessions      sessionPool
+	readCalls     sync.Pool // Of *readCall.
+	specsByName   sync.Map  // Of commandSpec.
 }
 
 // Connect returns a Client once a node has accepted its user. ctx limits only the call. The caller must close the Client.
@@ -86,8 +89,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	if options.IsHighPriority && options.IsLowPriority {
 		return nil, errors.New("expected at most one of Options.IsHighPriority and Options.IsLowPriority")
 	}
-	c := &Client{site: options.Site}
-	c.wrapsAllWrites.Store(options.ResendsAllWrites)
+	c := &Client{site: options.Site, resendsAllWrites: options.ResendsAllWrites}
 	c.readCalls.New = func() any { return newReadCall() }
 	routerOptions := routing.Options{Addresses: slices.Clone(options.Addresses), Site: options.Site}
 	var credentialsDirectory string

@@ -12,11 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/client"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 func TestTypedCalls(t *testing.T) {
@@ -69,7 +67,8 @@ func TestTransactionReturnsLargestValue(t *testing.T) {
 	results, _ = c.RunTransaction(ctx, commands...) // The results have each command's error.
 	require.Len(t, results, 2)
 	require.NoError(t, results[0].Err)
-	assert.NoError(knownissue.ExpectFailure(t, "client-transaction-refuses-large-reply"), results[1].Err)
+	require.NoError(t, results[1].Err)
+	require.Equal(t, value, results[1].Value)
 }
 
 func TestInvalidCommandIsRefusedWithItsCause(t *testing.T) {

@@ -20,9 +20,9 @@ func (c *Client) RunTransaction(ctx context.Context, commands ...Command) ([]Res
 // transaction, unless one of keys was written since before that call. The error then wraps ErrConflict, and the caller may
 // start again. An error of prepare is returned unchanged. prepare may be called twice.
 func (c *Client) RunWatchedTransaction(ctx context.Context, keys []string, prepare func() ([]Command, error)) ([]Result, error) {
-	wrappedAllWrites := c.wrapsAllWrites.Load()
+	requiredOnce := c.requiresOnce.Load()
 	results, err := c.watchAndRun(ctx, keys, prepare)
-	if errors.Is(err, ErrRefused) && c.wrapsAllWrites.Load() != wrappedAllWrites { // The user must use ONCE.
+	if errors.Is(err, ErrRefused) && c.requiresOnce.Load() != requiredOnce { // The user must use ONCE.
 		return c.watchAndRun(ctx, keys, prepare)
 	}
 	return results, err

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/routing"
 )
@@ -14,12 +15,13 @@ import (
 const (
 	// defaultWriteTimeout allows for an attempt at a silent node, and for a failover.
 	defaultWriteTimeout = 10 * time.Second
-	// maxWriteTimeout bounds the life of ID keys.
-	maxWriteTimeout = time.Minute
+	maxWriteTimeout     = protocol.MaxCallDuration
+	// maxChangeCount bounds the attempts that follow a refusal of a call's record or ID keys.
+	maxChangeCount = 4
 	// onceArgumentCount arguments precede a command under ONCE.
 	onceArgumentCount = 3
 	// A node closes a connection, with the writes of other callers, after a command beyond the protocol's limits. These
-	// leave space for ONCE.
+	// leave space for ONCE or CLIENT CALL.
 	maxRequestSize   = protocol.MaxRequestSize - 2*protocol.MaxKeySize
 	maxArgumentCount = protocol.MaxArgumentCount - onceArgumentCount
 )
@@ -30,13 +32,16 @@ type writeCall struct {
 	client        *Client
 	commands      []Command
 	isTransaction bool
-	// idKeys has the ID key that the client has chosen for each command, or "". It changes only while no attempt may have run.
-	idKeys    []string
-	retention time.Duration // Of idKeys.
-	// hasChangedIDKeys limits a call to one change.
-	hasChangedIDKeys bool
-	reply            []byte
-	done             chan error
+	// These fields change only while no attempt may have run. A call has a session, ID keys, or neither.
+	session  *session
+	keyspace topology.KeyspaceID // That of the session's record.
+	// idKeys is nil, or has the ID key that the client has chosen for each command, or "".
+	idKeys                            []string
+	retention                         time.Duration // Of idKeys.
+	isRecordRefused, areIDKeysRefused bool
+	changeCount                       int
+	reply                             []byte
+	done                              chan error
 }
 
 // runWrite sends resolved commands. Unless isTransaction is set, there is only one.
@@ -51,13 +56,15 @@ func (c *Client) runWrite(ctx context.Context, commands []Command, isTransaction
 		timeout = maxWriteTimeout
 	}
 	call := &writeCall{
-		client: c, commands: commands, isTransaction: isTransaction, idKeys: make([]string, len(commands)),
-		retention: timeout + idKeyMargin, done: make(chan error, 1),
+		client: c, commands: commands, isTransaction: isTransaction, retention: timeout + idKeyMargin, done: make(chan error, 1),
 	}
 	call.Write = routing.Write{Identity: c.identity, Slot: getSharedSlot(commands), Deadline: now.Add(timeout), Operation: call, Reservation: reservation}
-	if wrapsAll := c.wrapsAllWrites.Load(); wrapsAll || call.gainsFromIDKeys() {
-		call.createIDKeys()
+	if c.refreshRecordSupport(ctx, call.Slot); ctx.Err() != nil {
+		return Result{}, newRefusal(ctx.Err())
 	}
+	call.keyspace = call.Slot.GetKeyspace()
+	call.chooseDeduplication()
+	defer call.releaseSession()
 	c.writer.StartWrite(&call.Write)
 	var err error
 	select {
@@ -73,41 +80,54 @@ func (c *Client) runWrite(ctx context.Context, commands []Command, isTransaction
 	if err := reply.Decode(call.reply); err != nil {
 		return Result{}, fmt.Errorf("%w: %w", ErrUncertain, err)
 	}
+	if call.session != nil && !isTransaction && len(reply.Elements) == 1 {
+		reply = reply.Elements[0]
+	}
 	result := convertReply(&reply)
 	return result, result.Err
 }
 
-// gainsFromIDKeys is false for plain writes, which the caller can repeat at no risk, and for a call that is never resent.
-func (w *writeCall) gainsFromIDKeys() (isGain bool) {
-	for _, command := range w.commands {
-		if !command.isWrite() {
-			return false
+// chooseDeduplication selects a record or ID keys. A plain write needs neither, because the caller can repeat it at no risk,
+// and neither does a call that is never resent.
+func (w *writeCall) chooseDeduplication() {
+	c := w.client
+	isRequired := c.resendsAllWrites || c.requiresOnce.Load()
+	isUseful := w.Reservation == nil && slices.ContainsFunc(w.commands, func(command Command) bool { return command.kind == kindWrite || command.idKey != "" })
+	switch w.releaseSession(); {
+	case !isRequired && !isUseful || !slices.ContainsFunc(w.commands, Command.isWrite):
+	case w.isRecordRefused || !c.recordSupport.canUseRecords():
+		if !w.areIDKeysRefused && (c.requiresOnce.Load() || canResendWithIDKeys(w.commands)) {
+			w.idKeys = createIDKeys(w.commands)
 		}
-		isGain = isGain || command.kind != kindPlainWrite || command.idKey != ""
-	}
-	return isGain && w.Reservation == nil
-}
-
-func (w *writeCall) createIDKeys() {
-	for index, command := range w.commands {
-		if command.isWrite() && command.idKey == "" && isOneSlot(command.keys) {
-			w.idKeys[index] = createIDKey(command.keys[0])
-		}
+	case w.isTransaction || isOneSlot(w.commands[0].keys):
+		w.session, w.idKeys = c.sessions.acquireSession(w.Slot).startCall(), nil
 	}
 }
 
-// AppendAttempt allows a resend only if each command has an ID key that outlasts every attempt. A read has none, and in a
-// resent transaction it would see the transaction's own later writes.
+func (w *writeCall) releaseSession() {
+	if w.session != nil {
+		w.client.sessions.releaseSession(w.Slot, w.session)
+		w.session = nil
+	}
+}
+
+// AppendAttempt allows a resend only under a record, or if each command has an ID key that outlasts every attempt.
 func (w *writeCall) AppendAttempt(buffer []byte, _ bool) ([]byte, routing.Encoding) {
-	encoding := routing.Encoding{CommandCount: len(w.commands), ResendRule: routing.ResendOnce}
-	if w.isTransaction {
-		buffer, encoding.CommandCount = protocol.AppendCommand(buffer, "MULTI"), len(w.commands)+2
+	encoding := routing.Encoding{CommandCount: len(w.commands)}
+	hasMulti := w.isTransaction || w.session != nil
+	if hasMulti {
+		buffer, encoding.CommandCount = protocol.AppendCommand(buffer, "MULTI"), encoding.CommandCount+2
+	}
+	if w.session != nil {
+		buffer, encoding.CommandCount, encoding.ResendRule = w.session.appendCallCommand(buffer, w.keyspace), encoding.CommandCount+1, routing.ResendRecorded
+	} else if canResendWithIDKeys(w.commands) {
+		encoding.ResendRule = routing.ResendOnce
 	}
 	for index, command := range w.commands {
-		if w.idKeys[index] != "" {
+		if w.idKeys != nil && w.idKeys[index] != "" {
 			command = command.WithID(w.idKeys[index], w.retention)
 		}
-		if command.retention < w.retention {
+		if w.session == nil && command.retention < w.retention {
 			encoding.ResendRule = routing.ResendNever
 		}
 		arguments := command.includeScriptSource().arguments
@@ -116,33 +136,51 @@ func (w *writeCall) AppendAttempt(buffer []byte, _ bool) ([]byte, routing.Encodi
 		}
 		buffer = protocol.AppendCommand(buffer, arguments...)
 	}
-	if w.isTransaction {
+	if hasMulti {
 		buffer = protocol.AppendCommand(buffer, "EXEC")
 	}
 	return buffer, encoding
 }
 
-// HandleReply asks for another attempt if the node has refused this one only for having, or for lacking, ID keys.
+// HandleReply asks for another attempt if the node has refused this one only for the way in which it is deduplicated.
 func (w *writeCall) HandleReply(reply []byte, mayHaveRun bool) (isAccepted bool) {
 	isRefusal := protocol.IsErrorReply(reply) && !mayHaveRun
-	needsIDKeys := isRefusal && bytes.HasPrefix(reply, []byte("-NOPERM ")) && bytes.Contains(reply, []byte("require_once"))
-	if w.hasChangedIDKeys && needsIDKeys { // The earlier reply says why the ID keys were refused.
+	if isRefusal && w.areIDKeysRefused && isOnceRequired(reply) { // The earlier reply says why the ID keys were refused.
 		return true
 	}
-	w.reply = reply
-	switch hasIDKeys := slices.ContainsFunc(w.idKeys, func(idKey string) bool { return idKey != "" }); {
-	case w.hasChangedIDKeys || !isRefusal:
-		return true
-	case needsIDKeys && !hasIDKeys:
-		w.client.wrapsAllWrites.Store(true)
-		w.createIDKeys()
-	case hasIDKeys && mayConcernIDKey(reply):
-		clear(w.idKeys)
-	default:
+	if w.reply = reply; !isRefusal || w.changeCount == maxChangeCount || !w.changeDeduplication(reply) {
 		return true
 	}
-	w.hasChangedIDKeys = true
+	w.changeCount++
 	return w.Reservation != nil // The refusal has ended its watches.
+}
+
+// changeDeduplication reports whether it has removed the cause of refusal.
+func (w *writeCall) changeDeduplication(refusal []byte) (isChanged bool) {
+	switch c := w.client; {
+	case w.session == nil && w.idKeys == nil && isOnceRequired(refusal):
+		c.requiresOnce.Store(true)
+		w.chooseDeduplication()
+		return w.session != nil || w.idKeys != nil
+	case w.idKeys != nil && mayConcernIDKey(refusal):
+		w.idKeys, w.areIDKeysRefused = nil, true
+	case w.session == nil:
+		return false
+	case isRecordUnsupported(refusal):
+		c.recordSupport.isAbsent.Store(true)
+		w.isRecordRefused = true
+		w.chooseDeduplication()
+	case string(refusal) == protocol.ReplySessionReused:
+		w.session = newSession().startCall()
+	default:
+		_, err := fmt.Sscanf(string(refusal), protocol.OtherKeyspaceFormat, &w.keyspace)
+		return err == nil
+	}
+	return true
+}
+
+func isOnceRequired(refusal []byte) bool {
+	return bytes.HasPrefix(refusal, []byte("-NOPERM ")) && bytes.Contains(refusal, []byte("require_once"))
 }
 
 func (w *writeCall) Finish(err error) { w.done <- err }

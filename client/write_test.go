@@ -1,62 +1,162 @@
 package client
 
 import (
+	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/routing"
 	"github.com/leasekv/leasekv/internal/redis/routing/routingtest"
 )
 
-func TestLostReplyIsFollowedOnlyByTheSameOnce(t *testing.T) {
+// fakeNode collects the commands of each attempt, and passes them to a test.
+type fakeNode struct {
+	*routingtest.Node
+	client   *Client
+	attempts chan string
+}
+
+// startFakeNode calls getReply with the number of an attempt, from 1, and its commands on separate lines.
+func startFakeNode(t *testing.T, options Options, isEarlierRelease bool, getReply func(number int, attempt string) string) *fakeNode {
+	n := &fakeNode{attempts: make(chan string, 100)}
+	var pendingByAddress sync.Map
+	var attemptCount atomic.Int64
+	cluster := routingtest.StartCluster(t, func(request routingtest.Request) string {
+		stored, _ := pendingByAddress.LoadAndDelete(request.ClientAddress)
+		attempt, _ := stored.(string)
+		if attempt += strings.Join(request.Arguments, " ") + "\n"; strings.HasPrefix(attempt, "MULTI") && request.Arguments[0] != "EXEC" {
+			pendingByAddress.Store(request.ClientAddress, attempt)
+			return "+OK\r\n"
+		}
+		n.attempts <- attempt
+		return getReply(int(attemptCount.Add(1)), attempt)
+	}, "a-0")
+	n.Node = cluster.Nodes["a-0"]
+	n.IsEarlierRelease.Store(isEarlierRelease)
+	options.Addresses = []string{n.GetAddress()}
+	var err error
+	n.client, err = Connect(t.Context(), options)
+	require.NoError(t, err)
+	t.Cleanup(n.client.Close)
+	n.client.writer.Close()
+	n.client.writer = routing.NewWriter(n.client.router, routing.WriterOptions{AttemptLifetime: 200 * time.Millisecond})
+	for support := &n.client.recordSupport; !support.isPresent.Load() && !support.isAbsent.Load(); {
+		n.client.refreshRecordSupport(t.Context(), 0)
+	}
+	return n
+}
+
+func TestLostReplyIsFollowedOnlyByTheSameDeduplicatedAttempt(t *testing.T) {
 	set, increment := NewSet("k", nil, 0), NewIncrement("k", 1)
+	newWrite := func(arguments ...string) Command { return newKeyCommand(kindWrite, arguments...) }
 	for name, test := range map[string]struct {
-		commands                   []Command
-		resendsAllWrites, isResent bool
+		commands                                                 []Command
+		resendsAllWrites, isResentWithIDKeys, isResentWithRecord bool
 	}{
-		"plain write":             {[]Command{set}, false, false},
-		"ResendsAllWrites":        {[]Command{set}, true, true},
-		"increment":               {[]Command{increment}, false, true},
-		"ID":                      {[]Command{set.WithID("{k}id", time.Hour)}, false, true},
-		"ID that expires soon":    {[]Command{increment.WithID("{k}id", time.Second)}, false, false},
-		"several slots":           {[]Command{NewDelete("a", "b")}, true, false},
-		"transaction":             {[]Command{set, increment}, false, true},
-		"transaction with a read": {[]Command{NewGet("k"), increment}, true, false},
+		"plain write":               {[]Command{set}, false, false, false},
+		"ResendsAllWrites":          {[]Command{set}, true, true, true},
+		"increment":                 {[]Command{increment}, false, true, true},
+		"ID":                        {[]Command{set.WithID("{k}id", time.Hour)}, false, true, true},
+		"ID that expires soon":      {[]Command{increment.WithID("{k}id", time.Second)}, false, false, true},
+		"several slots":             {[]Command{NewDelete("a", "b")}, true, false, false},
+		"transaction":               {[]Command{set, increment}, false, true, true},
+		"transaction with a read":   {[]Command{NewGet("k"), increment}, true, false, true},
+		"transaction with GETDEL":   {[]Command{newWrite("GETDEL", "k"), set}, false, false, true},
+		"transaction with SET GET":  {[]Command{newWrite("SET", "k", "v", "get"), set}, true, false, true},
+		"transaction with a script": {[]Command{NewScript("").NewCall([]string{"k"}), set}, false, false, true},
+	} {
+		for isEarlierRelease, isResent := range map[bool]bool{true: test.isResentWithIDKeys, false: test.isResentWithRecord} {
+			t.Run(fmt.Sprintf("%s, earlier release %t", name, isEarlierRelease), func(t *testing.T) {
+				t.Parallel()
+				n := startFakeNode(t, Options{ResendsAllWrites: test.resendsAllWrites}, isEarlierRelease, func(number int, _ string) string {
+					if number == 1 {
+						return routingtest.CloseConnection
+					}
+					return "*2\r\n+OK\r\n:1\r\n"
+				})
+				results, err := n.client.RunPipeline(t.Context(), test.commands...)
+				if !isResent {
+					require.ErrorIs(t, results[0].Err, ErrUncertain)
+					require.Len(t, n.attempts, 1)
+					return
+				}
+				require.NoError(t, err)
+				first := <-n.attempts
+				require.Equal(t, first, <-n.attempts)
+				if isEarlierRelease {
+					require.Equal(t, len(test.commands), strings.Count(first, "ONCE "), first)
+				} else {
+					require.Regexp(t, "^MULTI\nCLIENT CALL ", first)
+					require.NotContains(t, first, protocol.AutomaticIDKeyMarker)
+				}
+			})
+		}
+	}
+}
+
+func TestRefusalChangesDeduplicationOnlyBeforeAnAttemptMayHaveRun(t *testing.T) {
+	for name, test := range map[string]struct {
+		isEarlierRelease         bool
+		refusal, expectedPattern string
+	}{
+		"cluster version 9":    {false, protocol.ReplyNeedsVersion10, "^ONCE "},
+		"other keyspace":       {false, fmt.Sprintf(protocol.OtherKeyspaceFormat, 3), "CLIENT CALL .* 3\n"},
+		"cloned process":       {false, protocol.ReplySessionReused, "CLIENT CALL "},
+		"full disk":            {true, "-OOM deletes are accepted\r\n", "^DEL "},
+		"ID key in a keyspace": {true, "-CROSSSLOT keys of two keyspaces\r\n", "^DEL "},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			attempts, pending := make(chan string, 100), make(chan string, 100)
-			cluster := routingtest.StartCluster(t, func(request routingtest.Request) string {
-				if pending <- strings.Join(request.Arguments, " "); len(test.commands) > 1 && request.Arguments[0] != "EXEC" {
-					return "+OK\r\n"
+			for _, replies := range [][]string{{test.refusal, ":1\r\n"}, {routingtest.CloseConnection, test.refusal}} {
+				n := startFakeNode(t, Options{}, test.isEarlierRelease, func(number int, _ string) string { return replies[min(number-1, 1)] })
+				_, err := n.client.Delete(t.Context(), "k")
+				require.Len(t, n.attempts, 2)
+				if first, second := <-n.attempts, <-n.attempts; replies[0] == test.refusal {
+					require.NoError(t, err)
+					require.NotEqual(t, first, second)
+					require.Regexp(t, test.expectedPattern, second)
+				} else {
+					require.ErrorIs(t, err, ErrUncertain)
 				}
-				var attempt string
-				for len(pending) > 0 {
-					attempt += <-pending + "\n"
-				}
-				if attempts <- attempt; len(attempts) == 1 {
-					return routingtest.CloseConnection
-				}
-				return "*2\r\n+OK\r\n:1\r\n"
-			}, "a-0")
-			c, err := Connect(t.Context(), Options{Addresses: []string{cluster.Nodes["a-0"].GetAddress()}, ResendsAllWrites: test.resendsAllWrites})
-			require.NoError(t, err)
-			defer c.Close()
-			c.writer.Close()
-			c.writer = routing.NewWriter(c.router, routing.WriterOptions{AttemptLifetime: 200 * time.Millisecond})
-			results, err := c.RunPipeline(t.Context(), test.commands...)
-			if !test.isResent {
-				require.ErrorIs(t, results[0].Err, ErrUncertain)
-				require.Len(t, attempts, 1)
-				return
 			}
-			require.NoError(t, err)
-			first := <-attempts
-			require.Equal(t, len(test.commands), strings.Count(first, "ONCE "), first)
-			require.Equal(t, first, <-attempts)
 		})
 	}
+}
+
+func TestSequentialCallsShareOneSession(t *testing.T) {
+	n := startFakeNode(t, Options{}, false, func(int, string) string { return "*1\r\n:5\r\n" })
+	var calls [2][]string
+	for index := range calls {
+		total, err := n.client.Increment(t.Context(), "k", 1)
+		require.NoError(t, err)
+		require.EqualValues(t, 5, total)
+		calls[index] = strings.Fields(<-n.attempts)[3:6]
+	}
+	require.Equal(t, []string{calls[0][0], "1", "2"}, []string{calls[1][0], calls[0][1], calls[1][1]})
+	require.NotEqual(t, calls[0][2], calls[1][2])
+}
+
+func TestRunningClientAdoptsRecordsAfterUpgrade(t *testing.T) {
+	n := startFakeNode(t, Options{}, true, func(int, string) string { return "*1\r\n:1\r\n" })
+	n.IsEarlierRelease.Store(false)
+	require.Eventually(t, func() bool {
+		_, err := n.client.Increment(t.Context(), "k", 1)
+		return err == nil && strings.Contains(<-n.attempts, "CLIENT CALL")
+	}, time.Minute, 50*time.Millisecond)
+}
+
+func TestResendOfLargeReplyIsUncertainAtOnce(t *testing.T) {
+	n := startFakeNode(t, Options{}, false, func(number int, _ string) string {
+		return []string{routingtest.CloseConnection, protocol.ReplyNotRetained}[min(number-1, 1)]
+	})
+	_, err := n.client.Increment(t.Context(), "k", 1)
+	require.ErrorIs(t, err, ErrUncertain)
+	require.ErrorContains(t, err, "has taken effect")
+	require.Len(t, n.attempts, 2)
 }

@@ -73,6 +73,8 @@ func (e *Engine) refuseForeignKeys(request *command.Request, outcome *command.Ou
 		*outcome, *when = command.Outcome{Reply: replyKeyspaceChanged}, rangelog.Schedule{}
 	} else if err := request.CheckFenceKeyspace(e.cluster.GetKeyspace(e.GetKeyspace()).GetName()); err != nil {
 		*outcome, *when = command.Outcome{Reply: command.AppendError(nil, err)}, rangelog.Schedule{}
+	} else if refusal := request.CheckCallKeyspace(e.GetKeyspace()); refusal != nil {
+		*outcome, *when = command.Outcome{Reply: refusal}, rangelog.Schedule{}
 	}
 }
 

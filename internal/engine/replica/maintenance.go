@@ -11,6 +11,7 @@ const maxConcurrentDigests = 32
 // maintenanceState schedules the entries that no client asks for.
 type maintenanceState struct {
 	expiry          expiryState
+	recordRemoval   recordRemovalState
 	nextDigestAt    clock.Instant
 	nextDiscoveryAt clock.Instant
 	digestCursor    int
@@ -35,6 +36,7 @@ func (e *Engine) runMaintenance() {
 	e.contactAbsentHolders()
 	e.replaceUnusableLeasePeriod()
 	e.updateConfirmation()
+	e.runRecordRemoval()
 	if e.leadership.rangeCount == 0 {
 		return
 	}

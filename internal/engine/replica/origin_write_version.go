@@ -5,6 +5,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // applyClusterVersion reports whether a client's write may be sent. Otherwise it is refused, or held: a node with an
@@ -15,7 +16,7 @@ func (op *operation) applyClusterVersion() bool {
 	case !op.exceedsClusterVersion():
 		return true
 	case e.confirmation.tracker.GetConfirmedAt() != 0:
-		op.finish([]byte(command.ReplyNeedsVersion9), message.Refused)
+		op.refuseLaterVersion()
 	case r.hasLiveMajority() || r.mayRegainMajority():
 		r.holdWrite(op)
 	default:
@@ -25,7 +26,16 @@ func (op *operation) applyClusterVersion() bool {
 }
 
 func (op *operation) exceedsClusterVersion() bool {
-	return op.request.NeedsVersion9 && !op.replica.engine.cluster.HasClusterVersion(topology.ClusterVersion9)
+	cluster := op.replica.engine.cluster
+	return op.request.NeedsVersion9 && !cluster.HasClusterVersion(topology.ClusterVersion9) || op.request.NeedsVersion10 && !cluster.SupportsDeduplicationRecords()
+}
+
+func (op *operation) refuseLaterVersion() {
+	reply := command.ReplyNeedsVersion9
+	if op.request.NeedsVersion10 {
+		reply = protocol.ReplyNeedsVersion10
+	}
+	op.finish([]byte(reply), message.Refused)
 }
 
 // refuseReadOfLaterVersion ends a read that might be forwarded to a node which cannot decode it.
@@ -33,6 +43,6 @@ func (op *operation) refuseReadOfLaterVersion() {
 	if op.replica.engine.confirmation.tracker.GetConfirmedAt() == 0 {
 		op.refuse()
 	} else {
-		op.finish([]byte(command.ReplyNeedsVersion9), message.Refused)
+		op.refuseLaterVersion()
 	}
 }

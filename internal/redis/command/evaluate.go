@@ -73,7 +73,7 @@ type evaluation struct {
 	pause                 func() // See script.Call.
 }
 
-// Evaluate returns the outcome of the request, given records[i] for Keys[i]. It modifies neither.
+// Evaluate returns the outcome of the request, given a record for each of GetStoredKeys. It modifies neither.
 //
 // A record whose expiration time now.Earliest has reached counts as absent, and is deleted. Relative expiration times count
 // from now.Latest. A request whose reply or writes would exceed their limit fails and changes nothing.
@@ -109,8 +109,13 @@ func (r *Request) EvaluateLongRead(records []storage.Record, now clock.Interval)
 func (e *evaluation) evaluateRequest(r *Request, records []storage.Record) Outcome {
 	e.request, e.protocol, e.states = r, r.protocol, make([]keyState, len(r.Keys))
 	if !r.IsBlind {
-		if GetValueSize(records) > MaxReplySize {
+		if GetValueSize(records[:len(r.Keys)]) > MaxReplySize {
 			return Outcome{Reply: AppendError(nil, errValuesTooLarge)}
+		}
+		if r.call != nil {
+			if reply := r.findRecordedReply(&records[len(r.Keys)]); reply != nil {
+				return Outcome{Reply: reply}
+			}
 		}
 		for keyIndex := range e.states {
 			e.states[keyIndex].Record = records[keyIndex]
@@ -148,7 +153,10 @@ func (e *evaluation) evaluateRequest(r *Request, records []storage.Record) Outco
 		outcome.RenewedExpiration = e.findRenewedExpiration(records)
 	}
 	outcome.HasRelativeExpiration = e.hasRelativeExpiration(r, records)
-	return outcome.replaceReply(e.reply)
+	if outcome.Reply = e.reply; r.call != nil {
+		r.addRecord(&outcome, size)
+	}
+	return outcome
 }
 
 func (o Outcome) replaceReply(reply []byte) Outcome {
@@ -157,16 +165,16 @@ func (o Outcome) replaceReply(reply []byte) Outcome {
 }
 
 func (e *evaluation) execute(o *operation) error {
-	if o.err != nil {
-		return o.err
-	}
-	if o.once != nil {
+	if o.once != nil && (o.err == nil || e.request.hasAutomaticIDKey) {
 		return e.evaluateOnce(o)
 	}
 	return e.runCommand(o)
 }
 
 func (e *evaluation) runCommand(o *operation) error {
+	if o.err != nil {
+		return o.err
+	}
 	if err := e.checkEncodings(o); err != nil {
 		return err
 	}

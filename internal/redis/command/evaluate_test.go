@@ -35,9 +35,9 @@ func (s testStore) execute(t *testing.T, request *Request, now clock.Interval) s
 	t.Helper()
 	decoded, err := Decode(request.Append(nil))
 	require.NoError(t, err)
-	records := make([]storage.Record, len(decoded.Keys))
+	records := make([]storage.Record, len(decoded.GetStoredKeys()))
 	if !decoded.IsBlind {
-		for index, key := range decoded.Keys {
+		for index, key := range decoded.GetStoredKeys() {
 			records[index] = s[string(key)]
 		}
 	}
@@ -230,7 +230,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(NewExpiryRequest([]byte("a")).Append(nil))
 	for _, seed := range fuzzSeeds {
 		f.Add(parseLine(f, seed).Append(nil))
-		f.Add(encodeRequest(3, kindTransaction, []Watch{{Key: []byte("a"), Version: 1, Digest: 1}}, [][][]byte{splitArguments(seed), splitArguments("PING")}))
+		f.Add(encodeRequest(3, kindTransaction, nil, []Watch{{Key: []byte("a"), Version: 1, Digest: 1}}, [][][]byte{splitArguments(seed), splitArguments("PING")}))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if request, err := Decode(data); err == nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/base/wire"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/redis/script"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
@@ -110,7 +111,7 @@ func (r *Request) decodeOnceGuards() error {
 		}
 		guarded := &r.operations[index]
 		guarded.once = &onceGuard{watch.keyIndex, retention, guarded.buildOnceRecordHeader()}
-		r.hasOnce = true
+		r.hasOnce, r.hasAutomaticIDKey = true, r.hasAutomaticIDKey || protocol.IsAutomaticIDKey(string(r.Keys[watch.keyIndex]))
 	}
 	r.watches = slices.DeleteFunc(r.watches, watchedKey.isOnceGuard)
 	return nil
@@ -150,7 +151,8 @@ func (e *evaluation) evaluateOnce(o *operation) error {
 	return nil
 }
 
-// storeOnceReply runs the command, and stores even an error reply. If it returns an error, it has changed nothing.
+// storeOnceReply runs the command, and stores even an error reply, unless the other commands of the transaction have caused it.
+// If it returns an error, it has changed nothing.
 func (e *evaluation) storeOnceReply(o *operation) error {
 	retention := operation{spec: o.spec, options: options{expiry: expiry{expiryRelative, o.once.retentionMilliseconds}}}
 	expiresAt, err := e.computeExpiresAt(&retention, e.states[o.once.keyIndex].Record)
@@ -160,15 +162,24 @@ func (e *evaluation) storeOnceReply(o *operation) error {
 	if err := e.checkEncodings(o); err != nil && !errors.Is(err, errWrongType) { // A later release may support the encoding.
 		return err
 	}
-	savepoint, protocolVersion, reply := e.createSavepoint(o), e.protocol, e.reply
+	savepoint, protocolVersion, reply, earlierStepCount := e.createSavepoint(o), e.protocol, e.reply, e.scriptCost.RunStepCount
 	e.protocol, e.reply = 2, slices.Clip(o.once.recordHeader)
 	if err := e.runCommand(o); err != nil {
-		e.reply = AppendError(e.reply, err)
+		e.reply = escapeErrorCode(AppendError(e.reply, err), len(o.once.recordHeader))
 	}
-	record := e.reply
-	if e.protocol, e.reply = protocolVersion, reply; len(record) > MaxValueSize {
-		e.restoreSavepoint(o, savepoint)
-		return protocol.NewLimitError("size of the reply record of ONCE", len(record), MaxValueSize)
+	record, ownReply := e.reply, e.reply[len(o.once.recordHeader):]
+	var failure error
+	switch e.protocol, e.reply = protocolVersion, reply; {
+	case len(record) > MaxValueSize:
+		failure = protocol.NewLimitError("size of the reply record of ONCE", len(record), MaxValueSize)
+	case o.spec.Flags&FlagScript != 0 && earlierStepCount > 0 && e.scriptCost.RunStepCount >= script.MaxStepCount && protocol.IsErrorReply(ownReply):
+		failure = Error(bytes.TrimSpace(ownReply[1:]))
+	}
+	if failure != nil {
+		if e.restoreSavepoint(o, savepoint); !e.request.hasAutomaticIDKey {
+			return failure
+		}
+		record = AppendError(slices.Clip(o.once.recordHeader), failure)
 	}
 	e.setValue(o.once.keyIndex, record, expiresAt)
 	return nil

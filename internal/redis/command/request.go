@@ -32,6 +32,8 @@ const (
 	kindSingle requestKind = iota
 	kindTransaction
 	kindExpiry
+	// kindCall occurs only in the wire form, where a Call follows it. The request is a transaction.
+	kindCall
 )
 
 // Request is a command, or a transaction, on keys of one slot. It is immutable once submitted.
@@ -45,6 +47,8 @@ type Request struct {
 	IsBlind bool
 	// NeedsVersion9 is set if one of the commands has FlagVersion9.
 	NeedsVersion9 bool
+	// NeedsVersion10 is set if the wire form has a Call.
+	NeedsVersion10 bool
 	// HasScript is set if one of the commands has FlagScript.
 	HasScript bool
 
@@ -82,6 +86,12 @@ type Request struct {
 	watches    []watchedKey
 	operations []operation
 	hasOnce    bool
+	// hasAutomaticIDKey makes ONCE store every failure. The Go client of release ef148fdb resends such a transaction, and
+	// a command that had stored nothing would then run after the others.
+	hasAutomaticIDKey bool
+	// call is nil, and storedKeys too, unless the request has a deduplication record.
+	call       *Call
+	storedKeys [][]byte
 	// These fields are for ConvertReply, and not a part of the wire form. isSingleCommand marks a transaction that
 	// stands for one command.
 	isLoggedRead, isSingleCommand bool
@@ -117,7 +127,7 @@ type operation struct {
 // command name. protocol is the RESP version of the reply. The text of an error is a valid error reply.
 func Parse(protocol int, arguments [][]byte) (*Request, error) {
 	if !isOnceCommand(arguments) {
-		return Decode(encodeRequest(protocol, kindSingle, nil, [][][]byte{arguments}))
+		return Decode(encodeRequest(protocol, kindSingle, nil, nil, [][][]byte{arguments}))
 	}
 	request, err := ParseTransaction(protocol, nil, [][][]byte{arguments})
 	if err != nil {
@@ -132,11 +142,16 @@ func Parse(protocol int, arguments [][]byte) (*Request, error) {
 
 // ParseTransaction is like Parse for the commands between MULTI and EXEC. A transaction may have no keys.
 func ParseTransaction(protocol int, watches []Watch, commands [][][]byte) (*Request, error) {
+	return ParseCall(protocol, nil, watches, commands)
+}
+
+// ParseCall is ParseTransaction with a deduplication record, unless call is nil.
+func ParseCall(protocol int, call *Call, watches []Watch, commands [][][]byte) (*Request, error) {
 	watches, commands, err := encodeOnceCommands(encodeWatchExpirations(watches), commands)
 	if err != nil {
 		return nil, err
 	}
-	return Decode(encodeRequest(protocol, kindTransaction, watches, commands))
+	return Decode(encodeRequest(protocol, kindTransaction, call, watches, commands))
 }
 
 // NewExpiryRequest returns a request that deletes those of keys that have expired. The keys are distinct, and belong
@@ -146,7 +161,7 @@ func NewExpiryRequest(keys ...[]byte) *Request {
 	for index, key := range keys {
 		watches[index].Key = key
 	}
-	return &Request{Slot: topology.HashSlot(keys[0]), Keys: keys, encoded: encodeRequest(2, kindExpiry, watches, nil), protocol: 2, kind: kindExpiry}
+	return &Request{Slot: topology.HashSlot(keys[0]), Keys: keys, encoded: encodeRequest(2, kindExpiry, nil, watches, nil), protocol: 2, kind: kindExpiry}
 }
 
 // IsExpiry reports whether the request is one of NewExpiryRequest.
@@ -155,10 +170,10 @@ func (r *Request) IsExpiry() bool { return r.kind == kindExpiry }
 // Append appends the encoding of the request. The encoding is not self-delimiting.
 func (r *Request) Append(buffer []byte) []byte { return append(buffer, r.encoded...) }
 
-// GetName returns the name of the command that the client sent, which is "exec" for a transaction.
+// GetName returns the name of the command that the client sent, which is "exec" for a transaction, except for a Call of one command.
 func (r *Request) GetName() string {
 	switch {
-	case r.kind == kindSingle:
+	case r.kind == kindSingle, r.call != nil && len(r.operations) == 1:
 		return r.operations[0].spec.Name
 	case r.isSingleCommand && r.hasOnce:
 		return "once"
@@ -170,15 +185,22 @@ func (r *Request) GetName() string {
 // GetSize returns the number of bytes that Append appends.
 func (r *Request) GetSize() int { return len(r.encoded) }
 
-func encodeRequest(protocol int, kind requestKind, watches []Watch, commands [][][]byte) []byte {
+func encodeRequest(protocol int, kind requestKind, call *Call, watches []Watch, commands [][][]byte) []byte {
 	capacity := 16
+	if call != nil {
+		kind, capacity = kindCall, capacity+len(call.RecordKey)+3*binary.MaxVarintLen64
+	}
 	for _, arguments := range commands {
 		for _, argument := range arguments {
 			capacity += len(argument) + binary.MaxVarintLen16
 		}
 	}
 	buffer := make([]byte, 0, capacity)
-	buffer = wire.AppendUvarints(buffer, encodingVersion, uint64(protocol), uint64(kind), uint64(len(watches)))
+	buffer = wire.AppendUvarints(buffer, encodingVersion, uint64(protocol), uint64(kind))
+	if call != nil {
+		buffer = call.appendTo(buffer)
+	}
+	buffer = wire.AppendUvarints(buffer, uint64(len(watches)))
 	for _, watch := range watches {
 		buffer = wire.AppendUvarints(wire.AppendBytes(buffer, watch.Key), watch.Version, watch.Digest)
 	}
@@ -198,9 +220,13 @@ func Decode(data []byte) (*Request, error) {
 	}
 	reader := wire.NewReader(data)
 	version, protocol, kind := reader.ReadUvarint(), reader.ReadUvarint(), requestKind(reader.ReadUvarint())
-	if version != encodingVersion || protocol != 2 && protocol != 3 || kind > kindExpiry {
+	if version != encodingVersion || protocol != 2 && protocol != 3 || kind > kindCall {
 		return nil, fmt.Errorf("ERR request has encoding version %d, protocol %d and kind %d: %w",
 			version, protocol, kind, wire.ErrMalformed)
+	}
+	var call *Call
+	if kind == kindCall {
+		kind, call = kindTransaction, readCall(&reader)
 	}
 	builder := requestBuilder{request: &Request{encoded: data, protocol: int(protocol), kind: kind}}
 	if err := builder.readBody(&reader); err != nil {
@@ -226,6 +252,9 @@ func Decode(data []byte) (*Request, error) {
 		}
 		request.NeedsVersion9 = request.NeedsVersion9 || request.operations[index].spec.Flags&FlagVersion9 != 0
 		request.HasScript = request.HasScript || request.operations[index].spec.Flags&FlagScript != 0
+	}
+	if call != nil {
+		request.attachCall(call)
 	}
 	return request, nil
 }

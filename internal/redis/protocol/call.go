@@ -1,6 +1,9 @@
 package protocol
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // CLIENT CALL gives a transaction a deduplication record (docs/redis.md). Nodes and the Go client share these parts of it.
 
@@ -17,3 +20,15 @@ const (
 	// OtherKeyspaceFormat is that of the refusal of a call that names another keyspace than its keys have.
 	OtherKeyspaceFormat = "-ERR the keys of CLIENT CALL are in keyspace %d\r\n"
 )
+
+// Before cluster version 10, the Go client puts a call under ONCE. Such an automatic ID key is a key of its command,
+// AutomaticIDKeyMarker, and AutomaticIDKeySuffixLength further bytes.
+const (
+	AutomaticIDKeyMarker       = ":leasekv-once:"
+	AutomaticIDKeySuffixLength = 24
+)
+
+// IsAutomaticIDKey reports whether key has the form of an automatic ID key.
+func IsAutomaticIDKey(key string) bool {
+	return strings.HasSuffix(key[:max(len(key)-AutomaticIDKeySuffixLength, 0)], AutomaticIDKeyMarker)
+}

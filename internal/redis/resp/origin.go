@@ -14,7 +14,8 @@ func (c *connection) checkWriteRules(spec *command.Spec) error {
 		return nil
 	}
 	own := writerule.NewOrigin(c.libraryName, c.name, c.pipeline.clientDeadline != 0)
-	err := cmp.Or(own.CheckWrite(c.user, spec), c.relayedOrigin.CheckWrite(c.user, spec))
+	isDeduplicated := spec.Name == "once" || c.transaction != nil && c.transaction.call != nil
+	err := cmp.Or(own.CheckWrite(c.user, spec, isDeduplicated), c.relayedOrigin.CheckWrite(c.user, spec, isDeduplicated))
 	if err != nil && c.transaction != nil {
 		c.transaction.ruleViolation = err
 	}

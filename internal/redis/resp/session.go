@@ -60,6 +60,7 @@ var clientSubcommands = subcommands{
 	"SETINFO":  {4, (*connection).handleClientSetInfo},
 	"TRACKING": {-3, (*connection).handleClientTracking},
 	"CACHING":  {3, (*connection).handleClientCaching},
+	"CALL":     {-2, (*connection).handleClientCall},
 	"CLOCK":    {-2, (*connection).handleClientClock},
 	"ORIGIN":   {4, (*connection).handleClientOrigin},
 	"DEADLINE": {3, (*connection).handleClientDeadline},

@@ -20,6 +20,7 @@ const FailedWatchDelay = 100 * time.Millisecond
 // transaction holds the commands between MULTI and EXEC.
 type transaction struct {
 	commands   [][][]byte
+	call       *command.Call // Nil without CLIENT CALL.
 	size       TransactionSize
 	memorySize int
 	isAborted  bool
@@ -69,6 +70,11 @@ func (c *connection) handleMulti(arguments [][]byte) error {
 }
 
 func (c *connection) queueCommand(spec *command.Spec, arguments [][]byte) error {
+	if isCallCommand(spec, arguments) {
+		err := c.declareCall(arguments)
+		c.transaction.isAborted = c.transaction.isAborted || err != nil
+		return err
+	}
 	err := spec.CheckQueueable()
 	if err == nil && !c.transaction.isAborted {
 		err = c.transaction.addCommand(arguments, c.server.memory)
@@ -110,7 +116,7 @@ func (c *connection) handleExec([][]byte) error {
 	if err := c.authorizeTransaction(); err != nil {
 		return err
 	}
-	request, err := command.ParseTransaction(c.protocol, c.watchSet.renewer.getWatches(), c.transaction.commands)
+	request, err := command.ParseCall(c.protocol, c.transaction.call, c.watchSet.renewer.getWatches(), c.transaction.commands)
 	if err == nil {
 		err = c.server.checkTransactionKeyspace(request)
 	}

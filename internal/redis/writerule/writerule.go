@@ -16,7 +16,7 @@ import (
 // NoResendsMarker in a connection's name declares that its library's resends are off.
 const NoResendsMarker = "no-resends"
 
-// ownLibraryPrefix starts the names of this project's clients, which resend only under ONCE.
+// ownLibraryPrefix starts the names of this project's clients, which resend only under ONCE or CLIENT CALL.
 const ownLibraryPrefix = "leasekv"
 
 // safeLibraries do not resend a write with their default settings. Any other library is taken to.
@@ -54,13 +54,13 @@ func (o Origin) BuildCommand() []string {
 	return []string{"CLIENT", "ORIGIN", o.ResendingLibrary, "DEADLINE"}
 }
 
-// CheckWrite returns the refusal of a write command of user, or nil. It does not allocate unless it refuses.
-func (o Origin) CheckWrite(user *security.User, spec *command.Spec) error {
-	isOnce := spec.Name == "once"
+// CheckWrite returns the refusal of a write command of user, or nil. isDeduplicated is set under ONCE or CLIENT CALL.
+// It does not allocate unless it refuses.
+func (o Origin) CheckWrite(user *security.User, spec *command.Spec, isDeduplicated bool) error {
 	switch {
-	case !isOnce && user.HasAttribute(security.AttributeRequireOnce):
+	case !isDeduplicated && user.HasAttribute(security.AttributeRequireOnce):
 		return newRefusal(user, security.AttributeRequireOnce, "send it as ONCE id-key seconds "+strings.ToUpper(spec.Name)+" ...")
-	case !isOnce && o.ResendingLibrary != "" && user.HasAttribute(security.AttributeRefuseResends):
+	case !isDeduplicated && o.ResendingLibrary != "" && user.HasAttribute(security.AttributeRefuseResends):
 		return newRefusal(user, security.AttributeRefuseResends, describeResendRemedy(o.ResendingLibrary))
 	case o.LacksDeadline && user.HasAttribute(security.AttributeRequireDeadline):
 		return newRefusal(user, security.AttributeRequireDeadline, "send CLIENT DEADLINE before it, or before its MULTI")

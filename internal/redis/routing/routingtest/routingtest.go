@@ -47,7 +47,7 @@ type Node struct {
 	Listener   net.Listener
 	// Pause delays every command while it is locked.
 	Pause sync.RWMutex
-	// IsEarlierRelease removes CLIENT CLOCK and CLUSTER MEMBERS. IgnoresDeadlines is for a cluster version before 8.
+	// IsEarlierRelease removes CLIENT CLOCK, the query CLIENT CALL and CLUSTER MEMBERS. IgnoresDeadlines is for a cluster version before 8.
 	IsEarlierRelease, IgnoresDeadlines atomic.Bool
 	// ClockLag is the time.Duration for which the node's clock has stood still.
 	ClockLag        atomic.Int64
@@ -145,8 +145,10 @@ func (c *Cluster) runCommand(request *Request) string {
 		return "-WRONGPASS invalid username-password pair\r\n"
 	case arguments[0] == "AUTH":
 		request.UserName = arguments[1]
-	case n.IsEarlierRelease.Load() && (name == "CLIENT CLOCK" || name == "CLUSTER MEMBERS"):
+	case n.IsEarlierRelease.Load() && (name == "CLIENT CLOCK" || name == "CLUSTER MEMBERS" || name == "CLIENT CALL" && len(arguments) == 2):
 		return "-ERR unknown subcommand\r\n"
+	case name == "CLIENT CALL" && len(arguments) == 2:
+		return fmt.Sprintf("*2\r\n:%d\r\n:0\r\n", topology.LatestClusterVersion)
 	case name == "CLIENT PRIORITY":
 		request.IsLowPriority = arguments[2] == "LOW"
 	case name == "CLIENT CLOCK":

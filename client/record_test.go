@@ -1,0 +1,49 @@
+package client_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/client"
+)
+
+func skipAtEarlierRelease(t *testing.T) {
+	if os.Getenv("NODE_BINARY") != "" {
+		t.Skip("the nodes may lack deduplication records")
+	}
+}
+
+func TestCallLeavesNoKeyWithItsReply(t *testing.T) {
+	skipAtEarlierRelease(t)
+	t.Parallel()
+	c, ctx, key := connectClient(t, client.Options{}), t.Context(), createPrefix()
+	require.NoError(t, c.Set(ctx, key, []byte("secret"), 0))
+	require.Equal(t, "secret", string(getValue(c.RunCommand(ctx, client.NewCommand("GETDEL", key))).Value))
+	for cursor, isFirst := "0", true; isFirst || cursor != "0"; isFirst = false { // ScanKeys would omit an ID key.
+		page := getValue(c.RunCommand(ctx, client.NewCommand("SCAN", cursor, "COUNT", "1000")))
+		for _, element := range page.Elements[1].Elements {
+			require.False(t, strings.HasPrefix(string(element.Value), key) || strings.HasPrefix(string(element.Value), "\x00"), "%q", element.Value)
+		}
+		cursor = string(page.Elements[0].Value)
+	}
+}
+
+func TestRecordIsNotCounted(t *testing.T) {
+	skipAtEarlierRelease(t)
+	c, ctx := connectClient(t, client.Options{}), t.Context()
+	before := getValue(c.RunCommand(ctx, client.NewCommand("DBSIZE"))).Integer
+	require.Zero(t, getValue(c.Delete(ctx, createPrefix())))
+	require.LessOrEqual(t, getValue(c.RunCommand(ctx, client.NewCommand("DBSIZE"))).Integer, before, "keys of other tests may expire")
+}
+
+func TestUserWithRequireOnceNeedsNoPatternForRecords(t *testing.T) {
+	skipAtEarlierRelease(t)
+	c, ctx, prefix := connectNewUser(t, "--role read-write --keys *:freeze --keys *:spent --write-keys *:spent --set require_once"), t.Context(), createPrefix()
+	require.NoError(t, c.Set(ctx, prefix+":spent", []byte("1"), 0))
+	debit := client.NewScript("return redis.call('EXISTS', KEYS[1]) + redis.call('INCR', KEYS[2])")
+	require.EqualValues(t, 2, getValue(c.RunScript(ctx, debit, []string{prefix + ":freeze", prefix + ":spent"})).Integer)
+	require.ErrorIs(t, c.Set(ctx, prefix+":freeze", nil, 0), client.ErrRefused)
+}

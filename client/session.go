@@ -1,0 +1,64 @@
+package client
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"strconv"
+	"sync"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/redis/routing"
+)
+
+// The slots of one range of the default size share their sessions.
+const slotsPerSessionGroup = 32
+
+// session runs one call at a time. A range keeps one deduplication record for it, that of its last call, so the number of
+// records follows the concurrency of the calls instead of their rate.
+type session struct {
+	id       string
+	sequence uint64
+	// nonce is new for each call. crypto/rand gives the copies of a cloned machine different ones.
+	nonce uint64
+}
+
+func newSession() *session { return &session{id: rand.Text()} }
+
+func (s *session) startCall() *session {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // It never fails.
+	s.sequence, s.nonce = s.sequence+1, binary.LittleEndian.Uint64(random[:])>>1
+	return s
+}
+
+func (s *session) appendCallCommand(buffer []byte, keyspace topology.KeyspaceID) []byte {
+	return protocol.AppendCommand(buffer, "CLIENT", "CALL", s.id, strconv.FormatUint(s.sequence, 10), strconv.FormatUint(s.nonce, 10), strconv.Itoa(int(keyspace)))
+}
+
+// sessionPool has the idle sessions. It is safe for concurrent use.
+type sessionPool struct {
+	mutex       sync.Mutex
+	idleByGroup map[routing.Slot][]*session
+}
+
+// acquireSession prefers the session that was used last, so that the records of the others are removed.
+func (p *sessionPool) acquireSession(slot routing.Slot) *session {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	idle := p.idleByGroup[slot/slotsPerSessionGroup]
+	if len(idle) == 0 {
+		return newSession()
+	}
+	p.idleByGroup[slot/slotsPerSessionGroup] = idle[:len(idle)-1]
+	return idle[len(idle)-1]
+}
+
+func (p *sessionPool) releaseSession(slot routing.Slot, released *session) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.idleByGroup == nil {
+		p.idleByGroup = make(map[routing.Slot][]*session)
+	}
+	p.idleByGroup[slot/slotsPerSessionGroup] = append(p.idleByGroup[slot/slotsPerSessionGroup], released)
+}
