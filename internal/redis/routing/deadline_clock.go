@@ -14,6 +14,8 @@ const maxDeadlineSampleAge = 30 * time.Second
 type DeadlineClock struct {
 	sample    clockSample
 	repliedAt time.Time
+	// suspensionSeenAt is as in NodeClock.
+	suspensionSeenAt time.Duration
 }
 
 // RecordReply takes the reply to a CLIENT DEADLINE. It ignores an error.
@@ -24,6 +26,9 @@ func (c *DeadlineClock) RecordReply(reply *protocol.Reply, sentAt, receivedAt ti
 	// A reply waits behind those of earlier writes, so its bound is usually lower. If it contradicts the earlier bound, the
 	// node's clock has stopped for a while, and the earlier bound would give deadlines that are too late.
 	sample := clockSample{time.Duration(reply.Elements[0].Integer) * time.Millisecond, receivedAt.Sub(clockOrigin)}
+	if c.HasSample() && c.sample.revealsSuspension(sample) {
+		c.suspensionSeenAt = sample.receivedAt
+	}
 	if !c.HasSample() || sample.elapsed > c.sample.getBound(sample.receivedAt) || sample.elapsed+time.Millisecond < c.sample.getBound(sentAt.Sub(clockOrigin)) {
 		c.sample = sample
 	}

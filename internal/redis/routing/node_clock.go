@@ -25,6 +25,8 @@ type NodeClock struct {
 	incarnation, previousIncarnation int64
 	resumedAt                        time.Duration
 	sample                           clockSample
+	// suspensionSeenAt is the last time at which a sample revealed a suspension of this machine.
+	suspensionSeenAt time.Duration
 }
 
 // RecordReply takes a reply to CLIENT CLOCK that was read at the monotonic time receivedAt.
@@ -42,6 +44,9 @@ func (c *NodeClock) RecordReply(reply *protocol.Reply, receivedAt time.Duration)
 		c.previousIncarnation, c.incarnation, c.resumedAt, c.sample = c.incarnation, incarnation, resumedAt, sample
 	case sample.elapsed < c.resumedAt: // A late reply from before the resume.
 	default:
+		if c.sample.revealsSuspension(sample) {
+			c.suspensionSeenAt = receivedAt
+		}
 		if resumedAt > c.sample.elapsed || sample.elapsed > c.sample.getBound(receivedAt) {
 			c.sample = sample
 		}

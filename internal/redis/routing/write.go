@@ -75,7 +75,9 @@ type Write struct {
 	// stopCause, once set, prevents further attempts.
 	stopCause, lastFailure error
 	mayHaveRun             bool
-	state                  writeState
+	// isDeduplicated is set if the last attempt relies on a record or ID keys.
+	isDeduplicated bool
+	state          writeState
 }
 
 type writeState uint8

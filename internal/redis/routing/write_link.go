@@ -122,7 +122,7 @@ func (l *writeLink) encodeAttempts(buffer []byte) []byte {
 	}
 	for now := readClock(); len(l.sorted) > 0 && len(buffer) < maxSendSize && (len(buffer) == 0 || options.AttemptLimiter.Allow()); {
 		a := popAttempt(&l.sorted)
-		if !a.isAwaited() || !l.writer.permitAttempt(a.write, l.node, now) {
+		if !a.isAwaited() || !l.writer.permitAttempt(a.write, l.node, now) || !l.permitResend(a.write, now) {
 			continue
 		}
 		a.sentAt, a.deadline = now, min(now+options.AttemptLifetime, a.write.getDeadline())
@@ -131,6 +131,7 @@ func (l *writeLink) encodeAttempts(buffer []byte) []byte {
 			buffer = appendNodeDeadline(buffer, nodeDeadline)
 		}
 		buffer, a.Encoding = a.write.Operation.AppendAttempt(buffer, a.write.mayHaveRun)
+		a.write.isDeduplicated = a.ResendRule.isDeduplicated()
 		if l.inFlight = append(l.inFlight, a); len(l.inFlight) == 1 {
 			l.progressAt = now
 		}
