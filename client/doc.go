@@ -9,7 +9,7 @@
 // # Writes
 //
 // Each write carries a deadline, from which no node accepts it. The client repeats an attempt that had no effect. After a
-// lost reply it repeats only a command that it has sent under ONCE, which takes effect at most once.
+// lost reply it repeats only a write that the cluster deduplicates, so that it takes effect at most once.
 //
 // # Errors
 //
