@@ -64,8 +64,11 @@ var nodeKindNames = []string{"crash", "pause", "stutter", "starve", "stop", "clo
 // nodePrefix starts the names of the scenarios that need several nodes per site.
 const nodePrefix = "node-"
 
-// allSites, as a site count, selects every site of its role.
-const allSites = -1
+// As a site count, allSites selects every site of its role, and mostSites just over half of them.
+const (
+	allSites  = -1
+	mostSites = -2
+)
 
 // scenario is a fault of a number of voter and non-voter sites.
 type scenario struct {
@@ -107,6 +110,7 @@ func getScenarios() []scenario {
 	addGroup("v", 1, 0)
 	addGroup("vv", 2, 0, "crash", "pause", "partition", "wipe", "restore", "full-disk", "stalled-disk")
 	addGroup("minority", 2, 2, "partition")
+	addGroup("many", 1, mostSites, "partition")
 	addGroup("majority", 3, 0, "crash", "pause")
 	addGroup("all", allSites, allSites, "crash", "reboot", "clock-back", "full-disk")
 	addGroup("voters", allSites, 0, "bad-sync") // Without voters, a non-voter has nothing to sync.
@@ -169,6 +173,9 @@ func selectScenarios(patterns []string, nodesPerSite int) (selected []scenario, 
 func selectSites(sites []string, firstIndex, count int) (selected []string) {
 	if count == allSites {
 		return sites
+	}
+	if count == mostSites {
+		count = len(sites)/2 + 1
 	}
 	for offset := range count {
 		selected = append(selected, sites[(firstIndex+offset)%len(sites)])
