@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
@@ -37,10 +38,11 @@ func (c *certificateRevokeCommand) Run(parent *certificateCommand, output io.Wri
 	return err
 }
 
-// revokeRemovedNodes returns an event for each node of previous that cluster lacks, with the operator's remaining step.
-func revokeRemovedNodes(directory string, previous, cluster *topology.Cluster) (events []changeEvent, err error) {
-	for _, node := range previous.Nodes {
-		if cluster.GetNode(node.ID) != nil {
+// revokeRemovedNodes returns an event for each distinct node of previous that cluster lacks, with the operator's remaining step.
+// It must precede the update of the configuration file, because only the old file makes a repeated command find those nodes.
+func revokeRemovedNodes(directory string, previous []topology.Node, cluster *topology.Cluster) (events []changeEvent, err error) {
+	for _, node := range previous {
+		if cluster.GetNode(node.ID) != nil || slices.ContainsFunc(events, func(event changeEvent) bool { return event.RemovedNode.ID == node.ID }) {
 			continue
 		}
 		event := changeEvent{RemovedNode: &node}
@@ -58,4 +60,21 @@ func revokeRemovedNodes(directory string, previous, cluster *topology.Cluster) (
 		events = append(events, event)
 	}
 	return events, nil
+}
+
+// revokeFormerNodes precedes the issue of a certificate for name, which cluster lacks. A certificate identifies a node by its name, so that of a
+// former node would become valid again, if its removal has not revoked it. The result is the operator's remaining step, if any.
+func revokeFormerNodes(directory, name string, cluster *topology.Cluster) (revocationStep string, _ error) {
+	if directory == "" || cluster.FindNode(name) != nil {
+		return "", nil
+	}
+	switch err := security.RevokeCertificates(directory, name, false); {
+	case err == nil:
+		return fmt.Sprintf("the earlier certificates of the name %s are revoked: copy %s to every node, proxy and client, unless they have it",
+			name, security.GetRevocationListPath(directory)), nil
+	case errors.Is(err, security.ErrCannotRevoke): // The name is new, or another CA issues the certificates.
+		return "", nil
+	default:
+		return "", err
+	}
 }

@@ -30,13 +30,13 @@ type changeFlags struct {
 	IsJSON     bool   `name:"json" help:"Print one JSON object per line."`
 }
 
-// changeEvent is one line of output. It has Progress, Search, NewNode or RemovedNode.
+// changeEvent is one line of output. It has Progress, Search, NewNode, RemovedNode or RevocationStep.
 type changeEvent struct {
 	*membership.Progress
 	Search      string         `json:"search,omitempty"`
 	NewNode     *topology.Node `json:"new_node,omitempty"`
 	RemovedNode *topology.Node `json:"removed_node,omitempty"`
-	// RevocationStep accompanies RemovedNode in a cluster with TLS.
+	// RevocationStep accompanies RemovedNode in a cluster with TLS, and is alone if a new node has the name of a former one.
 	RevocationStep string `json:"revocation_step,omitempty"`
 }
 
@@ -71,9 +71,14 @@ func (f *changeFlags) runRequest(ctx context.Context, output io.Writer, request 
 	}
 	coordinator := membership.Coordinator{
 		Nodes: membership.NewClient(configuration), PollInterval: changePollInterval, FileCluster: configuration.Cluster,
-		PrepareNode: func(node topology.Node) error {
+		PrepareNode: func(node topology.Node, current *topology.Cluster) error {
 			if err := configuration.CheckNewNode(node); err != nil {
 				return err
+			}
+			if step, err := revokeFormerNodes(configuration.CredentialsDirectory, node.Name, current); err != nil {
+				return err
+			} else if step != "" {
+				printEvent(changeEvent{RevocationStep: step})
 			}
 			return security.IssueNodeCertificate(configuration.CredentialsDirectory, node)
 		},
@@ -82,8 +87,7 @@ func (f *changeFlags) runRequest(ctx context.Context, output io.Writer, request 
 			if !cluster.IsNewerThan(written) {
 				return nil
 			}
-			// The revocation is first, because only the old file makes a repeated command find the removed nodes.
-			removals, err := revokeRemovedNodes(configuration.CredentialsDirectory, written, cluster)
+			removals, err := revokeRemovedNodes(configuration.CredentialsDirectory, written.Nodes, cluster)
 			if err != nil {
 				return wrapConfigUpdateError(err, security.GetRevocationListPath(configuration.CredentialsDirectory), cluster, "run leasekv node resume")
 			}
@@ -139,7 +143,9 @@ func (f *changeFlags) formatEvent(event changeEvent, configuration *config.Confi
 		}
 		return fmt.Sprintf("node %s has ID %d: copy %s to its host, and start it with an empty data directory", name, event.NewNode.ID, files)
 	case event.RemovedNode != nil:
-		return strings.TrimSpace(fmt.Sprintf("node %s with ID %d is removed: stop it and delete its data directory\n%s", event.RemovedNode.Name, event.RemovedNode.ID, event.RevocationStep))
+		return event.describeRemoval()
+	case event.RevocationStep != "":
+		return event.RevocationStep
 	case event.IsDone:
 		return fmt.Sprintf("version %d: done", event.Version)
 	}
@@ -153,6 +159,10 @@ func (f *changeFlags) formatEvent(event changeEvent, configuration *config.Confi
 		line += ": " + strings.Join(reasons, "; ")
 	}
 	return line
+}
+
+func (e changeEvent) describeRemoval() string {
+	return strings.TrimSpace(fmt.Sprintf("node %s with ID %d is removed: stop it and delete its data directory\n%s", e.RemovedNode.Name, e.RemovedNode.ID, e.RevocationStep))
 }
 
 // nodeHost is the argument HOST[:CLIENT_PORT].

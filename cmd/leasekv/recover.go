@@ -17,6 +17,7 @@ import (
 	"github.com/leasekv/leasekv/internal/admin"
 	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
+	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
@@ -102,7 +103,8 @@ func (r *recoveryRun) prepareCluster(configuration *config.Config) error {
 	if err != nil {
 		return err
 	}
-	for _, node := range slices.Concat(configuration.Cluster.Nodes, r.client.Cluster.Nodes) {
+	knownNodes := slices.Concat(configuration.Cluster.Nodes, r.client.Cluster.Nodes)
+	for _, node := range knownNodes {
 		r.names[node.ID] = node.Name
 	}
 	if err := r.selectKeyspaces(); err != nil {
@@ -127,9 +129,17 @@ func (r *recoveryRun) prepareCluster(configuration *config.Config) error {
 	if err != nil || !r.client.Cluster.IsNewerThan(configuration.Cluster) {
 		return err
 	}
+	const nextStep = "repeat this command, which has resumed no range yet"
+	removals, err := revokeRemovedNodes(configuration.CredentialsDirectory, knownNodes, r.client.Cluster)
+	if err != nil {
+		return wrapConfigUpdateError(err, security.GetRevocationListPath(configuration.CredentialsDirectory), r.client.Cluster, nextStep)
+	}
+	for _, removal := range removals {
+		fmt.Fprintln(r.textOutput, removal.describeRemoval())
+	}
 	fmt.Fprintf(r.textOutput, "Writing membership version %d to %s.\n", r.client.Cluster.Version, r.ConfigPath)
 	if err := config.WriteForCluster(r.ConfigPath, configuration, r.client.Cluster); err != nil {
-		return wrapConfigUpdateError(err, r.ConfigPath, r.client.Cluster, "repeat this command, which has resumed no range yet")
+		return wrapConfigUpdateError(err, r.ConfigPath, r.client.Cluster, nextStep)
 	}
 	return nil
 }

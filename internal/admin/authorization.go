@@ -17,7 +17,7 @@ const maxConfirmationWait = 2500 * time.Millisecond
 // ErrNoMajority is the result of Guard.CheckUsersConfirmed at a node that no voters can confirm.
 var ErrNoMajority = errors.New("this node reaches no majority of the voters, so its users may be outdated")
 
-// certificateRequirement ends the refusal of an action at a node whose users may be outdated. Client recognizes it.
+// certificateRequirement ends the refusal of an action for which a password does not suffice. Client recognizes it.
 const certificateRequirement = "the action needs a member's certificate"
 
 // requester is the sender of a request that the guard has accepted.
@@ -78,6 +78,15 @@ func CheckAuthorization(ctx context.Context) error {
 func IsNodeRequest(ctx context.Context) bool {
 	r, _ := ctx.Value(requesterKey{}).(requester)
 	return r.isNode
+}
+
+// RequireMemberCertificate refuses the action that ctx belongs to, unless it has a member's certificate, with or without a password.
+// That certificate gives access to all data, so the reply may depend on keys. Without TLS, nobody authenticates.
+func RequireMemberCertificate(ctx context.Context, reason string) error {
+	if r, isRequest := ctx.Value(requesterKey{}).(requester); isRequest && r.guard.Users != nil && r.guard.getMemberName(r.request) == "" {
+		return fmt.Errorf("%w: %s; %s", ErrForbidden, reason, certificateRequirement)
+	}
+	return nil
 }
 
 // authorizedWriter ends a streamed response when its user loses the permission for it.

@@ -42,6 +42,12 @@ func (s *server) newPrefixSearchRoute(scanner *keyscan.Scanner) admin.Route {
 		if rangeCount := s.GetCluster().RangeCount; search.Start >= search.End || int(search.End) > rangeCount {
 			return search, fmt.Errorf("the ranges are %d to %d, expected an interval within 0 to %d", search.Start, search.End, rangeCount)
 		}
+		// Searches of growing prefixes would spell out a key.
+		if reservation := s.GetCluster().Reservation; reservation == nil || reservation.Prefix != search.Prefix {
+			if err := admin.RequireMemberCertificate(ctx, "the prefix is not reserved"); err != nil {
+				return search, err
+			}
+		}
 		if search.Position == 0 {
 			if err := s.awaitEarlierWrites(ctx, search.Start, search.End); err != nil {
 				return search, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)

@@ -20,7 +20,11 @@ func (s *server) addEnginesToStatus(result *status.Node, cluster *topology.Clust
 	for id := range cluster.CountKeyspaces() {
 		state, keyspace := status.MergeShards(shardsByKeyspace[id]), cluster.GetKeyspace(id)
 		if !keyspace.HasSite(s.self.Site) {
-			states = append(states, status.Protocol{IsReady: true, ClockBoundMs: states[0].ClockBoundMs, Counters: state.Counters})
+			forwarding := status.Protocol{IsReady: true, ClockBoundMs: states[0].ClockBoundMs, Counters: state.Counters}
+			if keyspace.MayHaveCopies(s.self.Site) { // The change that removes this site waits until it has deleted its copies.
+				forwarding.MovingRangeCount = state.MovingRangeCount
+			}
+			states = append(states, forwarding)
 			continue
 		}
 		if states = append(states, state); len(cluster.Keyspaces) > 0 {

@@ -20,6 +20,8 @@ type Keyspace struct {
 	LeaderlessRangeCount  int `json:"leaderless_range_count"`
 	UnavailableRangeCount int `json:"unavailable_range_count"`
 	AtRiskRangeCount      int `json:"at_risk_range_count"`
+	MovingRangeCount      int `json:"moving_range_count"`
+	RecoveringRangeCount  int `json:"recovering_range_count"`
 
 	LeadMs              float64 `json:"lead_ms"`
 	StoredKeyCount      int64   `json:"stored_key_count"`
@@ -35,6 +37,7 @@ func NewKeyspace(name string, state *Protocol, isUnconfirmed bool) Keyspace {
 		Name: name, IsReady: state.IsReady && !isUnconfirmed, IsUnconfirmed: isUnconfirmed,
 		RangeCount: state.RangeCount, LeasedRangeCount: state.LeasedRangeCount, LeaderRangeCount: state.LeaderRangeCount,
 		LeaderlessRangeCount: state.LeaderlessRangeCount, UnavailableRangeCount: state.UnavailableRangeCount, AtRiskRangeCount: state.AtRiskRangeCount,
+		MovingRangeCount: state.MovingRangeCount, RecoveringRangeCount: state.RecoveringRangeCount,
 		LeadMs: state.LeadMs, WriteCount: state.WriteCount, RefusedWriteCount: state.RefusedWriteCount,
 		UncertainWriteCount: state.UncertainWriteCount, RefusedReadCount: state.RefusedReadCount,
 	}

@@ -144,7 +144,7 @@ func (f *fakeNodes) runRequest(request Request, maxReportCount int) error {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	defer cancel()
 	coordinator := Coordinator{
-		Nodes: f, PrepareNode: func(topology.Node) error { return nil }, AdoptCluster: func(*topology.Cluster) error { return nil },
+		Nodes: f, PrepareNode: func(topology.Node, *topology.Cluster) error { return nil }, AdoptCluster: func(*topology.Cluster) error { return nil },
 		ReportProgress: func(Progress) {
 			if maxReportCount--; maxReportCount == 0 {
 				cancel()

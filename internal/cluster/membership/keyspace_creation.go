@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/admin"
@@ -84,12 +85,13 @@ func (k *KeyspaceCreator) CreateKeyspace(ctx context.Context, keyspace topology.
 	if err != nil {
 		return err
 	}
-	cluster, command := record.Cluster, fmt.Sprintf("keyspace create %s=%s", keyspace.Name, keyspace.Prefix)
+	cluster, command := record.Cluster, formatCreationCommand(keyspace)
 	if record.Change != nil && record.Change.Step == stepKeyspace {
 		if err := k.RunRequest(NewResumption()); err != nil {
 			return err
 		}
-		if id, err := cluster.FindKeyspace(keyspace.Name); err == nil && record.Change.Commands[0] == command && id != topology.GlobalKeyspace {
+		// That change may be the last step of the same command.
+		if added := cluster.GetKeyspace(cluster.CountKeyspaces() - 1); len(cluster.Keyspaces) > 0 && len(record.Change.RequiredNodes) > 0 && formatCreationCommand(*added) == command {
 			return nil
 		}
 	}
@@ -97,7 +99,10 @@ func (k *KeyspaceCreator) CreateKeyspace(ctx context.Context, keyspace topology.
 		return err
 	}
 	if cluster.Reservation == nil { // The reservation would interrupt the use of existing keys.
-		if err := k.searchPrefix(ctx, cluster, keyspace.Prefix, "before it is reserved"); err != nil {
+		err := k.searchPrefix(ctx, cluster, keyspace.Prefix, "before it is reserved")
+		if admin.IsCredentialError(err) {
+			k.ReportStep(fmt.Sprintf("omitting that search, because %v", err))
+		} else if err != nil {
 			return err
 		}
 	}
@@ -108,6 +113,12 @@ func (k *KeyspaceCreator) CreateKeyspace(ctx context.Context, keyspace topology.
 		return fmt.Errorf("%w\nthe keys with prefix %q may be refused until this command is repeated, or leasekv keyspace cancel is run", err, keyspace.Prefix)
 	}
 	return nil
+}
+
+// formatCreationCommand has the whole definition, so that no command takes the outcome of another for its own.
+func formatCreationCommand(keyspace topology.Keyspace) string {
+	return fmt.Sprintf("keyspace create %s=%s@%s --voters %s --forwarding=%t",
+		keyspace.Name, keyspace.Prefix, strings.Join(keyspace.Sites, ","), strings.Join(keyspace.VoterSites, ","), keyspace.AllowsForwarding)
 }
 
 func checkKeyspaceSupport(cluster *topology.Cluster, statuses Statuses) error {
@@ -194,7 +205,11 @@ func (k *KeyspaceCreator) searchAtNode(ctx context.Context, node *topology.Node,
 	for !search.IsDone {
 		requestContext, cancel := context.WithTimeout(ctx, searchTimeout)
 		err := retry.WaitUntil(requestContext, func() error {
-			return k.Client.connector.CallNode(requestContext, node, searchTimeout, http.MethodPost, PrefixSearchPath, search, &search)
+			err := k.Client.connector.CallNode(requestContext, node, searchTimeout, http.MethodPost, PrefixSearchPath, search, &search)
+			if admin.IsCredentialError(err) {
+				cancel() // A retry would get the same refusal.
+			}
+			return err
 		})
 		if cancel(); err != nil {
 			return fmt.Errorf("search at node %s: %w", node.Name, err)

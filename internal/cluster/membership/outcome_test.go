@@ -14,7 +14,7 @@ import (
 // runSuspended runs request, and calls interfere at its first report of step. It counts the later file updates.
 func (f *fakeNodes) runSuspended(request Request, step topology.Step, interfere func()) (adoptionCount int, err error) {
 	coordinator := Coordinator{
-		Nodes: f, PrepareNode: func(topology.Node) error { return nil },
+		Nodes: f, PrepareNode: func(topology.Node, *topology.Cluster) error { return nil },
 		AdoptCluster: func(*topology.Cluster) error { adoptionCount++; return nil },
 		ReportProgress: func(progress Progress) {
 			if progress.Step == step && interfere != nil {

@@ -44,7 +44,7 @@ func NewChange(command string, getTarget func(*topology.Cluster) (*topology.Clus
 		if err != nil {
 			return nil, err
 		}
-		if err := errors.Join(checkAddresses(target), record.checkStep(target, statuses, isDown)); err != nil {
+		if err := errors.Join(checkAddresses(target), checkStandbySupport(current, target, statuses), record.checkStep(target, statuses, isDown)); err != nil {
 			return nil, err
 		}
 		required := current.ListGainingNodes(target)
@@ -178,6 +178,19 @@ func NewReplacement(command, name string, update func(*topology.Node)) Request {
 		record.Change = &change
 		return &record, errors.Join(checkAddresses(record.Cluster), checkAddresses(change.Target))
 	}}
+}
+
+// checkStandbySupport cannot be left to the node that writes the record, because one of wire version 8 drops the standbys instead.
+// One node with the cluster version proves that the upgrade is finished.
+func checkStandbySupport(current, target *topology.Cluster, statuses Statuses) error {
+	var version topology.ClusterVersion
+	for _, state := range statuses {
+		version = max(version, topology.ClusterVersion(state.ClusterVersion))
+	}
+	if target.HasStandbys() && !current.HasStandbys() && !version.SupportsStandbys() {
+		return fmt.Errorf("standbys need cluster version %d, and the cluster has %d; run leasekv upgrade finish", topology.ClusterVersion9, version)
+	}
+	return nil
 }
 
 func checkAddresses(cluster *topology.Cluster) error {

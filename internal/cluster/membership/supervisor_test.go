@@ -207,3 +207,13 @@ func TestUnavailableKeyspaceDelaysNoMove(t *testing.T) {
 	}
 	require.Equal(t, []VoterMove{{"a", "g"}}, n.runFor(moveTimeout))
 }
+
+func TestCommandRefusesTheFirstStandbyBeforeTheUpgradeIsFinished(t *testing.T) {
+	nodes := newFakeNodes(t, 1)
+	request := NewChange("set-standbys", func(cluster *topology.Cluster) (*topology.Cluster, error) { return cluster.SetStandbys([]string{"d"}) })
+	require.ErrorContains(t, nodes.runRequest(request, 100), "standbys need cluster version 9")
+	statuses := nodes.CollectStatuses(t.Context(), nodes.getRecord().Cluster.Nodes)
+	statuses[1].ClusterVersion = int(topology.ClusterVersion9)
+	_, err := request.begin(*nodes.getRecord(), statuses)
+	require.NoError(t, err)
+}

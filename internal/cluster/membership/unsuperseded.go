@@ -92,13 +92,23 @@ func (r *Record) checkOutdatedHolders(target *topology.Cluster, statuses Statuse
 			}
 			voters := target.GetVoters(rangeID)
 			unknown := slices.DeleteFunc(slices.Clone(voters), func(id topology.NodeID) bool { return slices.Contains(earlierVoters, id) })
-			if 2*len(unknown) > len(voters) && !slices.Equal(voters, accepted.GetVoters(rangeID)) {
+			if 2*len(unknown) > len(voters) && !r.isAcceptedVoterSet(voters, accepted.GetVoters(rangeID), earlierVoters, target) {
 				return fmt.Errorf("half of the non-voter sites would not know %d of the %d voters of %s, so a later leasekv recover could miss them; start, replace or remove %s first",
 					len(unknown), len(voters), target.DescribeRange(rangeID), strings.Join(names, ", "))
 			}
 		}
 	}
 	return nil
+}
+
+// isAcceptedVoterSet reports whether voters are those of accepted, except for the replacement of a node that is as unknown to the
+// holders of earlierVoters as its successor.
+func (r *Record) isAcceptedVoterSet(voters, accepted, earlierVoters []topology.NodeID, target *topology.Cluster) bool {
+	gained := slices.DeleteFunc(slices.Clone(voters), func(id topology.NodeID) bool { return slices.Contains(accepted, id) })
+	lost := slices.DeleteFunc(slices.Clone(accepted), func(id topology.NodeID) bool { return slices.Contains(voters, id) })
+	return slices.EqualFunc(gained, lost, func(successor, replaced topology.NodeID) bool {
+		return r.Cluster.GetNode(successor) == nil && target.GetNode(replaced) == nil && !slices.Contains(earlierVoters, replaced)
+	})
 }
 
 // checkUnsupersededCount returns an error if UnsupersededClusters is full, unless target amends a change or removes an outdated holder.

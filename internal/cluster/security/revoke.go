@@ -82,10 +82,14 @@ func RevokeCertificates(directory, nodeName string, keepsCurrent bool) error {
 	if err != nil {
 		return err
 	}
-	current, _ := NodeCertificate.ReadCertificate(directory, nodeName) // Without that file, there is none to keep.
+	if current, err := NodeCertificate.ReadCertificate(directory, nodeName); keepsCurrent && err == nil {
+		// If another machine has issued the successor's certificate, the current one here is the predecessor's.
+		if certificates = slices.DeleteFunc(certificates, current.Equal); len(certificates) == 0 {
+			return fmt.Errorf("%w: it has issued no certificate before %s", ErrCannotRevoke, GetNodeCertificatePath(directory, nodeName))
+		}
+	}
 	for _, certificate := range certificates {
-		isKept := keepsCurrent && certificate.Equal(current)
-		if !isKept && !slices.ContainsFunc(entries, func(entry x509.RevocationListEntry) bool {
+		if !slices.ContainsFunc(entries, func(entry x509.RevocationListEntry) bool {
 			return entry.SerialNumber.Cmp(certificate.SerialNumber) == 0
 		}) {
 			entries = append(entries, x509.RevocationListEntry{SerialNumber: certificate.SerialNumber, RevocationTime: time.Now()})

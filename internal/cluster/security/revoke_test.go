@@ -36,6 +36,7 @@ func writeKeyPair(t *testing.T, path string, template *x509.Certificate, issuer 
 func TestRevocationCoversRenewedCertificatesAtEveryPort(t *testing.T) {
 	directory := createTestDirectory(t)
 	require.NoError(t, os.Remove(getIssuedPath(directory, "a"))) // An earlier release kept no record.
+	require.ErrorIs(t, RevokeCertificates(directory, "a", true), ErrCannotRevoke, "another machine has issued the successor's certificate")
 	var generations []*Credentials
 	for range 2 {
 		generations = append(generations, loadTestCredentials(t, directory, "a"))
