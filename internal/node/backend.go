@@ -101,7 +101,14 @@ func (s *server) CreateStoreBarrier(rangeID topology.RangeID) replica.StoreBarri
 }
 
 // IsExcluded implements slotmonitor.Node.
-func (s *server) IsExcluded() bool { return s.getEngines().IsExcluded() }
+func (s *server) IsExcluded(id topology.KeyspaceID) bool {
+	return s.getEngines().SelectKeyspace(id).IsExcluded()
+}
+
+// IsConfigurationConfirmed implements slotmonitor.Node.
+func (s *server) IsConfigurationConfirmed(id topology.KeyspaceID) bool {
+	return s.getEngines().IsConfigurationConfirmed(id)
+}
 
 // HasLease implements slotmonitor.Node.
 func (s *server) HasLease(rangeID topology.RangeID) bool {

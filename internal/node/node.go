@@ -129,7 +129,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	for _, open := range []func() (func() error, error){
 		s.openCredentials, s.openDirectory, s.openReserve, s.loadSettings, s.watchCredentials, s.raiseMemoryLimit, s.readLimits,
 		s.openLog, func() (func() error, error) { return s.openStore(ctx) },
-		s.openChangeHistory, s.openClock, s.resolveAddresses, s.openTransport, s.openShards,
+		s.openChangeHistory, s.startHistoryErasure, s.openClock, s.resolveAddresses, s.openTransport, s.openShards,
 		s.startChangeStream, s.startCapacityChecks,
 		s.startMembership, s.startRecoveryRoutes, s.startDashboard, s.startRoundTripRoute, s.createClientServer, s.startHealthChecks, s.serveAdmin, s.serveClients,
 	} {

@@ -57,6 +57,9 @@ type Archive struct {
 	hasCapacity bool
 	writeErr    error // The last since Maintain.
 
+	// contentMutex keeps readers from seeing a part of an erasure.
+	contentMutex sync.RWMutex
+
 	// dictionaryMutex is held during the writes of their files.
 	dictionaryMutex sync.Mutex
 	dictionaries    map[compression.DictionaryID]dictionaryFile
@@ -266,14 +269,23 @@ func (a *Archive) findFile(offset, previousOffset int64) (_ blockFile, isFound b
 
 // readFile returns the records that precede the first error.
 func (a *Archive) readFile(path string) ([]byte, error) {
+	a.contentMutex.RLock()
 	content, err := os.ReadFile(path)
+	a.contentMutex.RUnlock()
 	records := content[:0]
-	for reader := wire.NewReader(content); reader.HasMore(); {
-		checksum, chunk := reader.ReadUint64(), reader.ReadBytes()
-		if reader.GetError() != nil || checksum != xxh3.HashSeed(chunk, a.checksumSeed) {
+	for len(content) > 0 {
+		chunk, rest, isValid := a.readChunk(content)
+		if !isValid {
 			return records, fmt.Errorf("%w after %d bytes of records", storage.ErrCorrupt, len(records))
 		}
-		records = append(records, chunk...)
+		records, content = append(records, chunk...), rest
 	}
 	return records, err
+}
+
+// readChunk returns the records of the first chunk in content, and the following chunks. Both are parts of content.
+func (a *Archive) readChunk(content []byte) (records, rest []byte, isValid bool) {
+	reader := wire.NewReader(content)
+	checksum, records := reader.ReadUint64(), reader.ReadBytes()
+	return records, content[len(content)-reader.GetRemainingSize():], reader.GetError() == nil && checksum == xxh3.HashSeed(records, a.checksumSeed)
 }

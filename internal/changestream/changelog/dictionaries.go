@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/disk"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage/compression"
 )
 
@@ -22,9 +23,9 @@ type dictionaryFile struct {
 	modifiedAt time.Time
 }
 
-// IsArchiving reports whether the log keeps its records in files.
-func (l *Log) IsArchiving() bool {
-	if l.archive == nil {
+// IsArchiving reports whether the log keeps the records of the range in files.
+func (l *Log) IsArchiving(rangeID topology.RangeID) bool {
+	if l.archive == nil || !l.isRangeRetained(rangeID) {
 		return false
 	}
 	l.archive.mutex.Lock()

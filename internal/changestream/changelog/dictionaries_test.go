@@ -17,7 +17,7 @@ func TestArchiveKeepsDictionariesAsLongAsRecords(t *testing.T) {
 		samples = append(samples, cardrecord.AppendRecord(nil, cardrecord.Limit, seed, false))
 	}
 	dictionary, l := new(compression.Registry).TrainCandidate(samples, nil), createArchivedLog(t)
-	require.True(t, l.IsArchiving())
+	require.True(t, l.IsArchiving(0))
 	require.NoError(t, l.archive.ExtendRetention(time.Now().Add(3*MaxRetention)))
 	l.RetainDictionaries(compression.Set{}.WithCurrent(dictionary))
 	l = openTestLog(t, l.archive.path, 1)

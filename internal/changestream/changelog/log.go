@@ -36,6 +36,7 @@ func (b *block) getEndOffset() int64 { return b.offset + int64(len(b.records)) }
 type Log struct {
 	maxMemoryBytes, blockBytes int
 	archive                    *Archive // May be nil.
+	isRangeRetained            func(topology.RangeID) bool
 
 	// appendMutex is held during file writes. A change of blocks needs both mutexes.
 	appendMutex, mutex sync.Mutex
@@ -53,6 +54,7 @@ type Log struct {
 // archive, which knows whether there are readers, it always does.
 func NewLog(rangeCount int, memory []byte, archive *Archive) *Log {
 	l := &Log{blockBytes: min(len(memory)/16, maxBlockBytes), archive: archive, heads: make([]storage.Position, rangeCount)}
+	l.isRangeRetained = func(topology.RangeID) bool { return true }
 	for ; len(memory) >= l.blockBytes; memory = memory[l.blockBytes:] {
 		l.spareRecords = append(l.spareRecords, memory[:0:l.blockBytes])
 	}
@@ -85,7 +87,7 @@ func (l *Log) Append(keyspace topology.KeyspaceID, records []Record, readTime fu
 	}
 	for index := range records {
 		record := &records[index]
-		if l.heads[record.Range] = record.Position; !isRetaining {
+		if l.heads[record.Range] = record.Position; !isRetaining || !l.isRangeRetained(record.Range) {
 			continue
 		}
 		last := l.reserveBytes(maxHeaderBytes+len(record.Data), now.Latest)

@@ -23,7 +23,9 @@ import (
 
 // response sends the frames for one request.
 type response struct {
+	node      Node
 	request   changestream.Request
+	keyspace  topology.KeyspaceID
 	user      *security.User // Nil in a cluster without users.
 	writer    http.ResponseWriter
 	buffer    []byte
@@ -46,6 +48,7 @@ func (r *response) readRequest(request *http.Request) error {
 // checkRequest accepts only ranges of the named keyspace, because the guard may have confirmed the user for that one alone.
 func (r *response) checkRequest(cluster changestream.ClusterReply, keyspaceName string) error {
 	keyspace, err := cluster.Cluster.FindKeyspace(cmp.Or(keyspaceName, topology.GlobalKeyspaceName))
+	r.keyspace = keyspace
 	switch first, end := cluster.Cluster.GetKeyspaceRanges(keyspace); {
 	case err != nil:
 		return err
@@ -69,6 +72,14 @@ func (r *response) checkPermissions() error {
 		return fmt.Errorf("%s%q have changed during the read", changestream.ChangedPatternsPrefix, r.user.GetName())
 	}
 	return nil
+}
+
+// checkResidency precedes each frame, because the site can leave the keyspace during a response.
+func (r *response) checkResidency() error {
+	if r.keyspace == topology.GlobalKeyspace {
+		return nil
+	}
+	return r.node.CheckResidency(r.keyspace)
 }
 
 // selectWrite is isSelected for a write that the caller then adds to a frame.
@@ -100,7 +111,7 @@ func (r *response) sendRound(follower *Follower, isProving bool) error {
 // sendFrame adds encodedRecords to the records of frame.
 func (r *response) sendFrame(frame *changestream.Frame, encodedRecords []byte) (err error) {
 	defer func() { r.hasFailed = err != nil }()
-	if err := r.checkPermissions(); err != nil {
+	if err := cmp.Or(r.checkPermissions(), r.checkResidency()); err != nil {
 		return err
 	}
 	if r.hasHash && !r.request.AcceptsHashes {

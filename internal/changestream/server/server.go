@@ -42,6 +42,8 @@ type Node interface {
 	Leases
 	// DescribeCluster returns an error while the cluster cannot serve the change stream.
 	DescribeCluster() (changestream.ClusterReply, error)
+	// CheckResidency returns an error unless the node knows that its site holds a regional keyspace.
+	CheckResidency(id topology.KeyspaceID) error
 	// OpenSnapshot waits for the result of Engine.OpenSnapshot.
 	OpenSnapshot(rangeID topology.RangeID, after storage.Position) replica.Snapshot
 	// NewMergedCursor returns a reader for the cursors of such snapshots.
@@ -87,7 +89,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 // serveRequest returns an error only if it has sent nothing.
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) (statusCode int, _ error) {
-	r := &response{writer: writer}
+	r := &response{node: s.node, writer: writer}
 	if s.options.Users != nil {
 		userName, password, _ := request.BasicAuth()
 		if r.user = s.options.Users.Authenticate(userName, password); r.user == nil {
@@ -120,6 +122,9 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 	}
 	if err := r.checkPermissions(); err != nil {
 		return http.StatusForbidden, err
+	}
+	if err := r.checkResidency(); err != nil {
+		return http.StatusServiceUnavailable, err
 	}
 	if s.oldReaders.isRefused(r) {
 		return http.StatusBadRequest, errReaderLacksHashes

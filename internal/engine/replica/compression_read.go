@@ -65,7 +65,7 @@ func (r *replica) decompressRecord(getRecord recordGetter, v *lease.View, visibl
 func (e *Engine) archiveDictionaries(updates []storage.Update) {
 	for index := range updates {
 		update := &updates[index]
-		if !update.Clear || !e.options.Changes.IsArchiving() {
+		if !update.Clear || !e.options.Changes.IsArchiving(update.Range) {
 			continue
 		}
 		if stored, _, err := e.options.Store.TryGet(update.Range, dictionaryKey, nil); err == nil {

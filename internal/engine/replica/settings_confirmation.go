@@ -14,9 +14,10 @@ import (
 type confirmationState struct {
 	tracker settingssync.Tracker
 	// voters are those of the range that has confirmed last.
-	voters       []topology.NodeID
-	verification settingsVerification
-	quorum       quorumState
+	voters        []topology.NodeID
+	verification  settingsVerification
+	quorum        quorumState
+	configuration configurationConfirmation
 }
 
 // GetConfirmation returns the state for the keys of GlobalKeyspace, and for everything but keys.
@@ -47,7 +48,7 @@ func (s EngineSet) findBestConfirmation() settingssync.Confirmation {
 // appendConfirmationAge relays the confirmation to nodes that reach no quorum themselves.
 func (e *Engine) appendConfirmationAge(payload []byte, holder *voterStream) []byte {
 	confirmedAt := max(e.confirmation.tracker.GetConfirmedAt(), e.confirmation.tracker.GetRelayedAt())
-	if confirmedAt == 0 || !e.needsSettingsQuorum() && holder.hasLease && !e.isSameSitePeer(holder.peer) {
+	if confirmedAt == 0 || !e.isConfigurationConfirmed() || !e.needsSettingsQuorum() && holder.hasLease && !e.isSameSitePeer(holder.peer) {
 		return payload
 	}
 	return message.ConfirmationAge(e.clock.now.Sub(confirmedAt)).AppendTo(payload)
@@ -61,7 +62,7 @@ func (e *Engine) isSameSitePeer(p *peer) bool {
 func (e *Engine) updateConfirmation() {
 	e.verifySettings()
 	confirmedAt, isPending := e.findRangeConfirmation()
-	if e.needsSettingsQuorum() {
+	if e.confirmConfiguration(confirmedAt); e.needsSettingsQuorum() {
 		confirmedAt, isPending = e.findQuorumConfirmation(confirmedAt, isPending)
 	}
 	e.confirmation.tracker.UpdateConfirmation(e.clock.now, confirmedAt, isPending, e.hasUnconfirmedSameSitePeer)
@@ -87,7 +88,7 @@ func (e *Engine) findRangeConfirmation() (confirmedAt clock.Instant, isReachable
 
 // chooseConfirmingVoters finds the range whose voters have confirmed last, so that no range depends on another.
 func (e *Engine) chooseConfirmingVoters() (confirmedAt clock.Instant, isPending bool) {
-	if !e.isOutsideKeyspace() && !slices.ContainsFunc(e.replicaList, func(r *replica) bool { return r.isPlaced }) { // Without a range the engine has no stream to a voter.
+	if e.isKeyspaceServed.Load() && !slices.ContainsFunc(e.replicaList, func(r *replica) bool { return r.isPlaced }) { // Without a range the engine has no stream to a voter.
 		e.confirmation.voters = e.cluster.GetVoters(e.options.Shard.StartRange + topology.RangeID(int(e.self.id)%e.cluster.RangeCount))
 		for _, id := range e.confirmation.voters {
 			e.watchPeer(id)

@@ -42,10 +42,16 @@ type Scanner struct {
 
 // ListRoutes returns the admin routes on which the scanners of other nodes read this node's store.
 func (s *Scanner) ListRoutes() []admin.Route {
-	return []admin.Route{admin.NewJSONRoute("POST "+CountPath, s.countLocalKeys), admin.NewJSONRoute("POST "+ScanPath, s.scanLocalKeys)}
+	return []admin.Route{admin.NewJSONRoute("POST "+CountPath, s.serveCount), admin.NewJSONRoute("POST "+ScanPath, s.serveScan)}
+}
+
+type countRequest struct {
+	resp.RangeInterval
+	Caller caller `json:"caller"`
 }
 
 type scanRequest struct {
+	Caller   caller           `json:"caller"`
 	Position uint64           `json:"position"`
 	End      topology.RangeID `json:"end"`
 	Limit    int              `json:"limit"`
@@ -85,12 +91,13 @@ func callHolder[Body, Reply any](ctx context.Context, s *Scanner, cluster *topol
 func (s *Scanner) CountKeys(ctx context.Context, intervals []resp.RangeInterval) (int64, error) {
 	cluster := s.Node.GetCluster()
 	listHolders := func(rangeID topology.RangeID) []topology.NodeID { return s.listHolders(cluster, rangeID) }
+	self := describeCaller(cluster, s.Self.Site)
 	return sumGroups(intervals, listHolders, func(ranges resp.RangeInterval) (int64, error) {
-		if keyCount, err := callHolder(ctx, s, cluster, listHolders(ranges.Start), CountPath, ranges, s.countLocalKeys); err == nil || ctx.Err() != nil {
+		if keyCount, err := callHolder(ctx, s, cluster, listHolders(ranges.Start), CountPath, countRequest{ranges, self}, s.serveCount); err == nil || ctx.Err() != nil {
 			return keyCount, err
 		}
 		return sumGroups([]resp.RangeInterval{ranges}, cluster.GetVoters, func(ranges resp.RangeInterval) (int64, error) {
-			return callHolder(ctx, s, cluster, cluster.GetVoters(ranges.Start), CountPath, ranges, s.countLocalKeys)
+			return callHolder(ctx, s, cluster, cluster.GetVoters(ranges.Start), CountPath, countRequest{ranges, self}, s.serveCount)
 		})
 	})
 }
@@ -130,9 +137,10 @@ func (s *Scanner) fetchPage(ctx context.Context, request scanRequest) ([][]byte,
 		return nil, 0, ctx.Err()
 	}
 	cluster, rangeID := s.Node.GetCluster(), getRange(request.Position)
-	page, err := callHolder(ctx, s, cluster, s.listHolders(cluster, rangeID), ScanPath, request, s.scanLocalKeys)
+	request.Caller = describeCaller(cluster, s.Self.Site)
+	page, err := callHolder(ctx, s, cluster, s.listHolders(cluster, rangeID), ScanPath, request, s.serveScan)
 	if err != nil && ctx.Err() == nil {
-		page, err = callHolder(ctx, s, cluster, cluster.GetVoters(rangeID), ScanPath, request, s.scanLocalKeys)
+		page, err = callHolder(ctx, s, cluster, cluster.GetVoters(rangeID), ScanPath, request, s.serveScan)
 	}
 	return page.Keys, page.Next, err
 }

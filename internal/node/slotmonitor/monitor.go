@@ -23,8 +23,10 @@ type Node interface {
 	GetCluster() *topology.Cluster
 	// IsReady reports whether the node has joined a cluster.
 	IsReady() bool
-	// IsExcluded reports whether the node does not keep up with the writes, so that its clients should use another.
-	IsExcluded() bool
+	// IsExcluded reports whether the node does not keep up with the keyspace's writes, so that its clients should use another.
+	IsExcluded(id topology.KeyspaceID) bool
+	// IsConfigurationConfirmed is that of replica.EngineSet.
+	IsConfigurationConfirmed(id topology.KeyspaceID) bool
 	HasLease(rangeID topology.RangeID) bool
 }
 
@@ -83,8 +85,9 @@ type updater struct {
 	peers    peerMonitors
 	view     slotmap.SiteView
 	canServe bool
-	// regionalCanServe is immutable.
+	// regionalCanServe and unconfirmed are immutable.
 	regionalCanServe []bool
+	unconfirmed      []topology.KeyspaceID
 }
 
 func (u *updater) updateSlotMap(ctx context.Context) {
@@ -99,25 +102,27 @@ func (u *updater) updateSlotMap(ctx context.Context) {
 		view.Health = slotmap.Down
 	}
 	canServe := view.Health < slotmap.Unleased || view.Health == slotmap.Unleased && u.health.HasMostLeases(0)
-	if u.options.Node.IsExcluded() {
+	if u.options.Node.IsExcluded(topology.GlobalKeyspace) {
 		view.Health, canServe = max(view.Health, slotmap.Unleased), false
 	}
 	regionalCanServe := u.checkKeyspaces(view.Cluster, canServe)
+	unconfirmed := slices.DeleteFunc(view.Cluster.ListKeyspaceIDs(), u.options.Node.IsConfigurationConfirmed)
 	if view.Cluster == u.view.Cluster && view.Health == u.view.Health && canServe == u.canServe && slices.Equal(regionalCanServe, u.regionalCanServe) &&
-		maps.Equal(view.Heartbeats, u.view.Heartbeats) {
+		slices.Equal(unconfirmed, u.unconfirmed) && maps.Equal(view.Heartbeats, u.view.Heartbeats) {
 		return
 	}
-	u.view, u.canServe, u.regionalCanServe = view, canServe, regionalCanServe
+	u.view, u.canServe, u.regionalCanServe, u.unconfirmed = view, canServe, regionalCanServe, unconfirmed
 	assignment := view.AssignRanges()
-	u.monitor.slotMap.Store(&resp.SlotMap{Assignment: assignment, CanServe: canServe, RegionalCanServe: regionalCanServe})
+	u.monitor.slotMap.Store(&resp.SlotMap{Assignment: assignment, CanServe: canServe, RegionalCanServe: regionalCanServe, UnconfirmedKeyspaces: unconfirmed})
 	u.monitor.publishHeartbeat(slotmap.Heartbeat{Health: view.Health, Claims: assignment.ListClaims(u.options.Self.ID)})
 }
 
 // checkKeyspaces returns SlotMap.RegionalCanServe. A node forwards a keyspace of other sites as long as it serves the global one.
 func (u *updater) checkKeyspaces(cluster *topology.Cluster, canServeGlobal bool) (canServe []bool) {
 	for index, keyspace := range cluster.Keyspaces {
-		if first, _ := cluster.GetKeyspaceRanges(topology.KeyspaceID(index + 1)); keyspace.HasSite(u.options.Self.Site) {
-			canServe = append(canServe, !u.monitor.IsStopping() && u.options.Node.IsReady() && u.health.HasMostLeases(first))
+		id := topology.KeyspaceID(index + 1)
+		if first, _ := cluster.GetKeyspaceRanges(id); keyspace.HasSite(u.options.Self.Site) {
+			canServe = append(canServe, !u.monitor.IsStopping() && u.options.Node.IsReady() && !u.options.Node.IsExcluded(id) && u.health.HasMostLeases(first))
 		} else {
 			canServe = append(canServe, keyspace.AllowsForwarding && canServeGlobal)
 		}

@@ -212,10 +212,12 @@ func (c *connection) handleClusterMembers([][]byte) error {
 }
 
 func (c *connection) handleClusterRoutes([][]byte) error {
-	cluster, slotMap := c.server.backend.GetCluster(), c.server.backend.GetSlotMap()
+	slotMap := c.server.backend.GetSlotMap()
+	cluster := c.server.backend.GetCluster() // At least the configuration that slotMap calls confirmed.
 	var routes slotmap.Routes
 	if node := cluster.GetNode(c.server.options.NodeID); node != nil {
 		routes = slotmap.Routes{Site: node.Site, CanServe: slotMap.CanServe, Intervals: slotmap.ListRoutes(cluster, node.Site, slotMap.ServingNodes)}
+		routes.IsConfirmed = new(slotMap.isAnyKeyspaceConfirmed())
 		if routes.Keyspaces = slotmap.ListKeyspaceRoutes(cluster, slotMap.CanServeKeyspace); routes.Keyspaces != nil {
 			routes.Rank = cluster.GetID().Rank
 		}

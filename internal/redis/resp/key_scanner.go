@@ -45,14 +45,18 @@ func (c *connection) queryKeyScanner(query func(context.Context, KeyScanner) err
 }
 
 func (c *connection) handleDatabaseSize([][]byte) error {
+	keyspaces, err := c.awaitScannedKeyspaces(nil)
+	if err != nil {
+		return err
+	}
 	scopes := c.server.scopes.updateScopes(c.server.getTime())
 	selected := scopes.site
 	if c.clientKind == ClusterClient {
 		selected = scopes.served
 	}
 	return c.queryKeyScanner(func(ctx context.Context, keyScanner KeyScanner) error {
-		count, err := keyScanner.CountKeys(ctx, c.server.expandIntervals(selected.intervals, c.server.listScannedKeyspaces(nil)))
-		if err == nil {
+		count, err := keyScanner.CountKeys(ctx, c.server.expandIntervals(selected.intervals, keyspaces))
+		if err = cmp.Or(err, c.server.checkScannedKeyspaces(nil, keyspaces)); err == nil {
 			c.output = command.AppendInteger(c.output, count)
 		}
 		return err
@@ -119,8 +123,12 @@ func (c *connection) handleScan(arguments [][]byte) error {
 
 // appendScanPage lists keys of all types if typeName is empty.
 func (c *connection) appendScanPage(cursor uint64, limit int, pattern []byte, typeName string) error {
+	prefix := residency.GetLiteralPrefix(pattern)
+	keyspaces, err := c.awaitScannedKeyspaces(prefix)
+	if err != nil {
+		return err
+	}
 	scopes := c.server.scopes.updateScopes(c.server.getTime())
-	keyspaces := c.server.listScannedKeyspaces(residency.GetLiteralPrefix(pattern))
 	selected, err := c.selectScanScope(scopes, cursor, computeSiteScanTag(keyspaces))
 	if err != nil {
 		return err
@@ -135,7 +143,7 @@ func (c *connection) appendScanPage(cursor uint64, limit int, pattern []byte, ty
 			}
 		}
 		nextCursor, err := scanner.scanPage(ctx, selected, cursor%(1<<bucketBitCount))
-		if err != nil {
+		if err = cmp.Or(err, c.server.checkScannedKeyspaces(prefix, keyspaces)); err != nil {
 			return err
 		}
 		if tag := nextCursor >> bucketBitCount; tag != 0 && c.clientKind == ClusterClient {

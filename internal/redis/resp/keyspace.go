@@ -1,6 +1,11 @@
 package resp
 
 import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/residency"
@@ -53,6 +58,39 @@ func (s *Server) listScannedKeyspaces(prefix []byte) []topology.KeyspaceID {
 		return residency.ListScannedKeyspaces(cluster, s.options.Site, prefix)
 	}
 	return []topology.KeyspaceID{topology.GlobalKeyspace}
+}
+
+const (
+	errConfigurationUnconfirmed command.Error = "LOADING this node has not confirmed its configuration with the voters"
+	configurationPollInterval                 = 10 * time.Millisecond
+)
+
+// awaitScannedKeyspaces is listScannedKeyspaces under a confirmed configuration. The one of the node's start may lack a keyspace.
+func (c *connection) awaitScannedKeyspaces(prefix []byte) ([]topology.KeyspaceID, error) {
+	for s := c.server; ; time.Sleep(configurationPollInterval) {
+		unconfirmed := s.backend.GetSlotMap().UnconfirmedKeyspaces // It must precede the read of the configuration.
+		keyspaces := s.listScannedKeyspaces(prefix)
+		if cluster := s.getKeyspaceCluster(); cluster != nil {
+			if err := residency.CheckRequest(cluster, s.options.Site, [][]byte{prefix}); err != nil {
+				return nil, err
+			}
+		}
+		if !slices.ContainsFunc(keyspaces, func(id topology.KeyspaceID) bool { return slices.Contains(unconfirmed, id) }) {
+			return keyspaces, nil
+		}
+		if !s.backend.IsReady() || time.Since(c.getReceiveTime()) > keyScanTimeout/2 {
+			return nil, cmp.Or[error](s.checkServing(), errConfigurationUnconfirmed)
+		}
+		c.sendOutput()
+	}
+}
+
+// checkScannedKeyspaces follows an enumeration of keyspaces, whose holders may have answered under a later configuration.
+func (s *Server) checkScannedKeyspaces(prefix []byte, keyspaces []topology.KeyspaceID) error {
+	if !slices.Equal(keyspaces, s.listScannedKeyspaces(prefix)) {
+		return errors.New("the keyspaces of this site have changed")
+	}
+	return nil
 }
 
 // expandIntervals returns the ranges of keyspaces that have the slots of intervals, which are of the global keyspace.

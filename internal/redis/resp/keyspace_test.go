@@ -29,3 +29,16 @@ func TestExecReportsConflictIfWatchedKeyHasChangedItsKeyspace(t *testing.T) {
 		SET {card}:limit 1 => +QUEUED
 		EXEC => [+OK]`)
 }
+
+func TestEnumerationWaitsForConfirmedConfiguration(t *testing.T) {
+	site := startSite(t, Options{Site: "london"})
+	confirmed := site.slotMap.Load()
+	unconfirmed := *confirmed
+	unconfirmed.UnconfirmedKeyspaces = []topology.KeyspaceID{topology.GlobalKeyspace}
+	site.slotMap.Store(&unconfirmed)
+	client := site.dialServer(t, 0)
+	client.runScript(`DBSIZE => -LOADING this node has not confirmed its configuration with the voters
+		SCAN 0 MATCH in:* => -LOADING this node has not confirmed its configuration with the voters`)
+	site.slotMap.Store(confirmed)
+	client.runScript("DBSIZE => :0")
+}

@@ -29,6 +29,8 @@ type SlotMap struct {
 	CanServe bool
 	// RegionalCanServe is CanServe, which concerns the global keyspace, for each element of Cluster.Keyspaces.
 	RegionalCanServe []bool
+	// UnconfirmedKeyspaces has those whose voters have not confirmed the node's configuration since its start.
+	UnconfirmedKeyspaces []topology.KeyspaceID
 }
 
 // CanServeKeyspace is false for a keyspace that is newer than the map.
@@ -37,6 +39,10 @@ func (m *SlotMap) CanServeKeyspace(id topology.KeyspaceID) bool {
 		return m.CanServe
 	}
 	return int(id) <= len(m.RegionalCanServe) && m.RegionalCanServe[id-1]
+}
+
+func (m *SlotMap) isAnyKeyspaceConfirmed() bool {
+	return len(m.UnconfirmedKeyspaces) < 1+len(m.RegionalCanServe)
 }
 
 // IsEqual reports whether both maps have the same primaries and serving nodes.

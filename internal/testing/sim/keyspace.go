@@ -32,6 +32,8 @@ type keyspaceState struct {
 	keyspaceTarget *topology.Keyspace
 	// residentSites has every site that a configuration has included in the keyspace.
 	residentSites map[string]bool
+	// forbiddenSites must get no key of the keyspace, whatever the sender's configuration says.
+	forbiddenSites []string
 	// reservedCluster is the configuration before createKeyspace has added the keyspace.
 	reservedCluster *topology.Cluster
 }
@@ -155,6 +157,9 @@ func (s *simulation) isServedAt(n *node, target *slot) bool {
 // checkMessageResidency requires that no key of the keyspace goes to a site that the sender knows to be outside it.
 func (p *process) checkMessageResidency(shardIndex int, to *node, payload []byte) {
 	s := p.simulation
+	if slices.Contains(s.forbiddenSites, to.site) && bytes.Contains(payload, []byte(keyspacePrefix+"{")) {
+		s.failf("residency", "node %d sends a key of the keyspace to node %d at %s, under configuration %d", p.node.id, to.id, to.site, p.cluster.Version)
+	}
 	if len(p.cluster.Keyspaces) == 0 {
 		return
 	}
