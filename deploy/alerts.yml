@@ -6,6 +6,12 @@ groups:
     rules:
       - record: instance:leasekv:site
         expr: max by (job, cluster, instance, site) (leasekv_info)
+      # A keyspace is never deleted, so this series outlasts the nodes that have reported it.
+      - record: keyspace:leasekv:known
+        expr: >
+          (group by (job, cluster, keyspace) (leasekv_keyspace_unavailable_ranges{keyspace!="global"})
+          or group by (job, cluster, keyspace) (last_over_time(keyspace:leasekv:known[1d])))
+          and on (job, cluster) up
       - record: instance:local_reads:rate3m
         expr: rate(leasekv_local_reads_total[3m]) + rate(leasekv_waited_reads_total[3m]) + rate(leasekv_site_reads_total[3m])
       - record: instance:non_local_reads:rate3m
@@ -27,6 +33,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Every site that answers refuses the commands of some ranges."
+      - alert: LeasekvKeyspaceDown
+        expr: >
+          (keyspace:leasekv:known or group by (job, cluster, keyspace) (leasekv_keyspace_unavailable_ranges > 0))
+          unless on (job, cluster, keyspace) (max by (job, cluster, keyspace, site) (
+            leasekv_keyspace_unavailable_ranges * on (job, cluster, instance) group_left (site) instance:leasekv:site) == 0)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No site that answers serves all ranges of the keyspace {{ $labels.keyspace }}."
       - alert: LeasekvMajorityLost
         expr: node_kind_peer:problem:max{kind="majority_lost"} == 1
         for: 30s

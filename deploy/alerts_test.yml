@@ -186,3 +186,20 @@ tests:
           - {labels: '{alertname="LeasekvWritesRefused", job="leasekv", cluster="test"}', value: 1}
           - {labels: '{alertname="LeasekvSlowDisk", job="leasekv-staging"}', value: 1}
           - {labels: '{alertname="LeasekvNodeDown", job="leasekv-staging"}', value: 1}
+  - name: a keyspace is down if its nodes refuse it, and for as long as none of them answers
+    interval: 1m
+    input_series:
+      - {series: 'up{job="leasekv", instance="a"}', values: 1x40}
+      - {series: 'leasekv_info{job="leasekv", instance="a", node="a-0", site="a"}', values: 1x40}
+      - {series: 'leasekv_info{job="leasekv", instance="b", node="b-0", site="b"}', values: 1x19 stale}
+      - {series: 'leasekv_keyspace_unavailable_ranges{job="leasekv", instance="a", keyspace="global"}', values: 0x40}
+      - {series: 'leasekv_keyspace_unavailable_ranges{job="leasekv", instance="b", keyspace="global"}', values: 0x19 stale}
+      - {series: 'leasekv_keyspace_unavailable_ranges{job="leasekv", instance="b", keyspace="eu"}', values: 0x9 16x9 stale}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: LeasekvKeyspaceDown}
+      - eval_time: 15m
+        alertname: LeasekvKeyspaceDown
+        exp_alerts: &keyspace_down
+          - exp_labels: {severity: critical, job: leasekv, keyspace: eu}
+            exp_annotations: {summary: No site that answers serves all ranges of the keyspace eu.}
+      - {eval_time: 40m, alertname: LeasekvKeyspaceDown, exp_alerts: *keyspace_down}

@@ -127,11 +127,14 @@ func (s findingSet) listFindings() []Finding {
 	return findings
 }
 
-// describeOutage returns the empty string unless some range of the keyspace is refused by every one of its holders that answers.
+// describeOutage returns the empty string unless some range of the keyspace is down.
 func describeOutage(cluster *topology.Cluster, id topology.KeyspaceID, nodesByName map[string]NodeReport) string {
 	downCount, members := countDownRanges(cluster, id, nodesByName), cluster.SelectKeyspace(id)
 	if downCount == 0 {
 		return ""
+	}
+	if id != topology.GlobalKeyspace && !slices.ContainsFunc(members.Nodes, func(member topology.Node) bool { return nodesByName[member.Name].IsReachable }) {
+		return "no node of its sites answers: " + status.FormatNames(cluster.GetKeyspace(id).Sites)
 	}
 	voterSites, isMajorityLost := map[string]bool{}, false
 	for _, node := range nodesByName {
@@ -149,8 +152,11 @@ func describeOutage(cluster *topology.Cluster, id topology.KeyspaceID, nodesByNa
 		downCount, cluster.RangeCount, status.FormatNames(slices.Sorted(maps.Keys(voterSites))))
 }
 
+// isRangeDown reports whether no holder that answers serves the range. If none answers, the caller's network may be the cause,
+// so that counts only for a regional keyspace, and only while another node answers.
 func isRangeDown(cluster *topology.Cluster, rangeID topology.RangeID, nodesByName map[string]NodeReport) (isDown bool) {
-	keyspaceName := cluster.GetKeyspace(cluster.GetRangeKeyspace(rangeID)).GetName()
+	keyspace := cluster.GetKeyspace(cluster.GetRangeKeyspace(rangeID))
+	keyspaceName := keyspace.GetName()
 	for _, site := range cluster.Sites {
 		for _, id := range cluster.GetHolders(site.Name, rangeID) {
 			node := nodesByName[cluster.GetNode(id).Name]
@@ -161,5 +167,8 @@ func isRangeDown(cluster *topology.Cluster, rangeID topology.RangeID, nodesByNam
 			isDown = isDown || isRefusing
 		}
 	}
-	return isDown
+	return isDown || keyspace != nil && slices.ContainsFunc(cluster.Nodes, func(member topology.Node) bool {
+		node := nodesByName[member.Name]
+		return node.IsReachable && !node.hasOwnProblem(status.NotBootstrapped)
+	})
 }

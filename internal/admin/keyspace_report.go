@@ -10,7 +10,7 @@ type KeyspaceReport struct {
 	topology.Keyspace
 	NodeCount      int `json:"node_count"`
 	ReadyNodeCount int `json:"ready_node_count"`
-	// DownRangeCount counts the ranges that every holder that answers refuses.
+	// DownRangeCount counts the ranges that no holder that answers serves.
 	DownRangeCount int `json:"down_range_count"`
 	// LeadMs is the longest of any node.
 	LeadMs float64 `json:"lead_ms"`

@@ -47,7 +47,7 @@ func TestAlertRulesAndGrafanaUseExportedMetrics(t *testing.T) {
 	require.NoError(t, err)
 	rules, err := os.ReadFile("../../deploy/alerts.yml")
 	require.NoError(t, err)
-	metrics := scrapeMetrics(status.Node{Protocol: status.Protocol{Peers: []status.Peer{{Name: "a-0"}}, Exclusion: status.Exclusion{IsExcluded: true, ExclusionCause: "cpu"}}})
+	metrics := scrapeMetrics(status.Node{Keyspaces: []status.Keyspace{{Name: "eu"}}, Protocol: status.Protocol{Peers: []status.Peer{{Name: "a-0"}}, Exclusion: status.Exclusion{IsExcluded: true, ExclusionCause: "cpu"}}})
 	for _, name := range regexp.MustCompile(`leasekv_\w+`).FindAllString(string(rules)+string(dashboard), -1) {
 		if !regexp.MustCompile(`(?m)^` + name + `[{ ]`).MatchString(metrics) {
 			t.Errorf("a query uses %s, which is not exported", name)
