@@ -22,9 +22,9 @@ const (
 	deletionInterval = time.Second
 	// maxDeletionLength bounds the keys of one entry.
 	maxDeletionLength = 256
-	// MaxRangeKeyCount bounds the keys that one scan deletes in a range.
+	// MaxRangeKeyCount and Scan.Extra bound the keys that one scan deletes in a range.
 	MaxRangeKeyCount = 4 * maxDeletionLength
-	// maxRangeBytesFactor bounds the values of those keys, as a multiple of Scan.MaxDeletionBytes.
+	// maxRangeBytesFactor and Scan.Extra bound the values of a range's deletions in progress. It is a multiple of Scan.MaxDeletionBytes.
 	maxRangeBytesFactor = 8
 	// expirationSampleSize bounds the records that a scan reads to find the expiration times of one interval in a range.
 	expirationSampleSize = 32
@@ -34,11 +34,60 @@ const (
 
 // Progress is the state of one range between scans. Scans must not overlap.
 type Progress struct {
-	// IsDeleting is set by the caller while the deletions of an earlier scan are in progress.
-	IsDeleting atomic.Bool
+	// DeletionLag, in milliseconds, makes the range's deletions omit the keys that have expired more recently. The caller sets it between scans.
+	DeletionLag int64
 
 	sampledUntil   int64
 	nextDeletionAt clock.Instant
+	// A scan skips pendingKeys, those of pendingDeletions.
+	pendingDeletions []*Deletion
+	pendingKeys      map[string]bool
+}
+
+// Volume is an amount of keys with their values.
+type Volume struct{ KeyCount, ValueBytes int }
+
+// Deletion is a request for expired keys of one range.
+type Deletion struct {
+	Request *command.Request
+	// IsFinished is set by the caller when the request has ended, with any outcome.
+	IsFinished atomic.Bool
+
+	valueBytes int
+	// wasFinished keeps the keys pending for one more scan, because the store applies a deletion after its reply.
+	wasFinished bool
+}
+
+// removeFinishedDeletions returns the size of the values of those that are in progress.
+func (p *Progress) removeFinishedDeletions() (valueBytes int) {
+	p.pendingDeletions = slices.DeleteFunc(p.pendingDeletions, func(deletion *Deletion) bool {
+		if deletion.wasFinished {
+			for _, key := range deletion.Request.Keys {
+				delete(p.pendingKeys, string(key))
+			}
+			return true
+		}
+		if deletion.wasFinished = deletion.IsFinished.Load(); !deletion.wasFinished {
+			valueBytes += deletion.valueBytes
+		}
+		return false
+	})
+	if len(p.pendingDeletions) == 0 {
+		p.pendingDeletions, p.pendingKeys = nil, nil
+	}
+	return valueBytes
+}
+
+func (p *Progress) addDeletion(keys [][]byte, valueBytes int) *Deletion {
+	if p.pendingKeys == nil {
+		p.pendingKeys = map[string]bool{}
+	}
+	for _, key := range keys {
+		p.pendingKeys[string(key)] = true
+	}
+	deletion := &Deletion{Request: command.NewExpiryRequest(keys...), valueBytes: valueBytes}
+	p.pendingDeletions = append(p.pendingDeletions, deletion)
+	return deletion
 }
 
 // Range is a range of this node.
@@ -60,6 +109,8 @@ type Scan struct {
 	MaxKeyCount int
 	// MaxDeletionBytes bounds the values of the keys of one deletion, which the leader loads.
 	MaxDeletionBytes int
+	// Extra raises the limits of each range, so that its deletions keep pace with the creation of expiring keys.
+	Extra Volume
 
 	// Cursor is the index of the first range. ScanRanges moves it past the last one that it has searched for expired keys.
 	Cursor int
@@ -74,7 +125,7 @@ type Result struct {
 	Expirations []int64
 	// UnsampledUntil, unless it is zero, ends an interval in which any millisecond may be an expiration time.
 	UnsampledUntil int64
-	Deletions      []*command.Request
+	Deletions      []*Deletion
 }
 
 // ScanRanges returns a result for each range that this node leads and that has work. getRange takes an index below rangeCount.
@@ -84,6 +135,7 @@ func (s *Scan) ScanRanges(rangeCount int, getRange func(index int) Range) (resul
 		index := (firstIndex + offset) % rangeCount
 		scanned := getRange(index)
 		progress, result := scanned.Progress, Result{RangeID: scanned.ID}
+		pendingBytes := progress.removeFinishedDeletions()
 		if !scanned.IsLeader {
 			progress.sampledUntil = 0
 			continue
@@ -91,8 +143,8 @@ func (s *Scan) ScanRanges(rangeCount int, getRange func(index int) Range) (resul
 		if s.SampledUntil != 0 && s.SampledUntil != progress.sampledUntil {
 			err = s.sampleExpirations(progress, &result)
 		}
-		if err == nil && s.KeyCount < s.MaxKeyCount && s.StartedAt >= progress.nextDeletionAt && !progress.IsDeleting.Load() {
-			result.Deletions, err = s.buildDeletions(scanned)
+		if err == nil && s.KeyCount < s.MaxKeyCount && s.StartedAt >= progress.nextDeletionAt && pendingBytes < s.getMaxRangeBytes() {
+			result.Deletions, err = s.buildDeletions(scanned, s.getMaxRangeBytes()-pendingBytes)
 			s.Cursor = index + 1
 		}
 		if err != nil {
@@ -140,21 +192,28 @@ func (s *Scan) sampleInterval(result *Result, after, until int64) error {
 	return err
 }
 
-// buildDeletions returns requests for the range's expired keys, and adds them to s.KeyCount.
-func (s *Scan) buildDeletions(scanned Range) (deletions []*command.Request, err error) {
+func (s *Scan) getMaxRangeBytes() int {
+	return maxRangeBytesFactor*s.MaxDeletionBytes + s.Extra.ValueBytes
+}
+
+// buildDeletions returns requests for the range's expired keys that are not pending, and adds them to s.KeyCount.
+func (s *Scan) buildDeletions(scanned Range, maxValueBytes int) (deletions []*Deletion, err error) {
 	var keys [][]byte
 	var keyCount, valueBytes, batchedBytes int
-	err = s.Store.VisitExpiringKeys(scanned.ID, 0, s.ExpiredUntil, func(write *storage.Write) bool {
+	err = s.Store.VisitExpiringKeys(scanned.ID, 0, s.ExpiredUntil-scanned.Progress.DeletionLag, func(write *storage.Write) bool {
+		if scanned.Progress.pendingKeys[string(write.Key)] {
+			return true
+		}
 		keys, keyCount, valueBytes = append(keys, bytes.Clone(write.Key)), keyCount+1, valueBytes+compression.GetPlainSize(&write.Record)
 		if len(keys) == maxDeletionLength || valueBytes-batchedBytes >= s.MaxDeletionBytes {
-			deletions, keys, batchedBytes = append(deletions, command.NewExpiryRequest(keys...)), nil, valueBytes
+			deletions, keys, batchedBytes = append(deletions, scanned.Progress.addDeletion(keys, valueBytes-batchedBytes)), nil, valueBytes
 		}
-		return keyCount < MaxRangeKeyCount && valueBytes < maxRangeBytesFactor*s.MaxDeletionBytes
+		return keyCount < MaxRangeKeyCount+s.Extra.KeyCount && valueBytes < maxValueBytes
 	})
 	if len(keys) > 0 {
-		deletions = append(deletions, command.NewExpiryRequest(keys...))
+		deletions = append(deletions, scanned.Progress.addDeletion(keys, valueBytes-batchedBytes))
 	}
-	if s.KeyCount += keyCount; keyCount > 0 && keyCount < maxDeletionLength && valueBytes < s.MaxDeletionBytes {
+	if s.KeyCount += keyCount; keyCount > 0 && keyCount < maxDeletionLength && valueBytes < min(s.MaxDeletionBytes, maxValueBytes) {
 		scanned.Progress.nextDeletionAt = s.StartedAt.Add(deletionInterval)
 	}
 	return deletions, err

@@ -8,29 +8,20 @@ import (
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/expiryscan"
-	"github.com/leasekv/leasekv/internal/engine/message"
-	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
-const (
-	expiryScanInterval = 250 * time.Millisecond
-	// After scanKeyCount keys a scan deletes in no further range, and the next scan follows after deletionPace for each key.
-	scanKeyCount = 512
-	deletionPace = 100 * time.Microsecond
-	// maxPendingDeletionCount bounds the keys of all deletions in progress.
-	maxPendingDeletionCount = 16 * expiryscan.MaxRangeKeyCount
-)
+const expiryScanInterval = 250 * time.Millisecond
 
 // expiryState is the node-level state of rule R10.
 type expiryState struct {
-	lastPauseAt          clock.Instant // The end of the last pause in which the origins may have taken this node as failed.
-	lastPauseDuration    time.Duration
-	nextScanAt           clock.Instant
-	isScanning           bool
-	scanCursor           int // The index in replicaList at which deletions continue.
-	pendingDeletionCount int
-	unsealedReplicas     []*replica // Those with unsealedExpirations.
-	delayedReads         []delayedRead
+	lastPauseAt       clock.Instant // The end of the last pause in which the origins may have taken this node as failed.
+	lastPauseDuration time.Duration
+	nextScanAt        clock.Instant
+	isScanning        bool
+	scanCursor        int // The index in replicaList at which deletions continue.
+	deletions         deletionPacer
+	unsealedReplicas  []*replica // Those with unsealedExpirations.
+	delayedReads      []delayedRead
 }
 
 // rangeExpiry is a leader's progress through the expiration times of one range. Times are in Unix milliseconds.
@@ -39,6 +30,8 @@ type rangeExpiry struct {
 	// unsampledUntil ends the last interval whose expiration times the sample does not represent.
 	unsampledUntil int64
 	scanProgress   expiryscan.Progress
+	// protectedSince began a series of scans whose deletions a waiting write has prevented, the last at lastProtectedAt.
+	protectedSince, lastProtectedAt clock.Instant
 }
 
 // runExpiry proposes the seals and deletions that are due.
@@ -53,9 +46,7 @@ func (e *Engine) runExpiry() {
 	scan := &expiryscan.Scan{
 		Store: e.options.Store, StartedAt: e.clock.now, ExpiredUntil: earliest.Milliseconds(), MaxDeletionBytes: maxConcurrentLoadSize, Cursor: e.maintenance.expiry.scanCursor,
 	}
-	if e.maintenance.expiry.pendingDeletionCount < maxPendingDeletionCount {
-		scan.MaxKeyCount = scanKeyCount
-	}
+	e.maintenance.expiry.deletions.setLimits(scan)
 	if e.visibility.Load().Mode != ScheduleNone && e.clock.expiryTime.IsBounded() {
 		// The store indexes expiration times by whole seconds.
 		scan.SampledUntil = (earliest + rangelog.SealLimit + 2*expiryScanInterval + time.Second).Truncate(time.Second).Milliseconds() - 1
@@ -73,29 +64,14 @@ func (e *Engine) runExpiry() {
 
 func (e *Engine) finishExpiryScan(scan *expiryscan.Scan, results []expiryscan.Result) {
 	e.maintenance.expiry.isScanning, e.maintenance.expiry.scanCursor = false, scan.Cursor
-	if scan.KeyCount >= scanKeyCount {
-		e.maintenance.expiry.nextScanAt = scan.StartedAt.Add(time.Duration(scan.KeyCount) * deletionPace)
+	if delay, hasBacklog := e.maintenance.expiry.deletions.chargeScan(scan); hasBacklog {
+		e.maintenance.expiry.nextScanAt = scan.StartedAt.Add(delay)
 	}
 	for _, result := range results {
 		r := e.getReplica(result.RangeID)
 		r.expiry.unsampledUntil = cmp.Or(result.UnsampledUntil, r.expiry.unsampledUntil)
 		r.queueExpirations(result.Expirations)
-		if v := r.voter; v != nil && v.leader != nil && v.limitExpiryTime(scan.ExpiredUntil) == scan.ExpiredUntil {
-			r.submitDeletions(result.Deletions)
-		}
-	}
-}
-
-// submitDeletions submits ordinary writes, so admission paces them, and a key that was written meanwhile stays.
-func (r *replica) submitDeletions(deletions []*command.Request) {
-	e, remainingCount := r.engine, len(deletions)
-	for _, deletion := range deletions {
-		r.expiry.scanProgress.IsDeleting.Store(true)
-		e.maintenance.expiry.pendingDeletionCount += len(deletion.Keys)
-		e.startOperation(deletion, message.FromRemoteSite, clientTimeout, func([]byte, message.Outcome) {
-			e.maintenance.expiry.pendingDeletionCount, remainingCount = e.maintenance.expiry.pendingDeletionCount-len(deletion.Keys), remainingCount-1
-			r.expiry.scanProgress.IsDeleting.Store(remainingCount > 0)
-		})
+		r.submitDeletions(result.Deletions, scan.ExpiredUntil)
 	}
 }
 

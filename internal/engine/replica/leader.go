@@ -133,6 +133,7 @@ func (v *voter) proposeEntries(entries ...*rangelog.Entry) {
 	batch := proposedBatch{lastIndex: previous.Index + uint64(len(entries)), proposedAt: e.clock.now}
 	for _, proposed := range entries {
 		batch.size += int64(len(proposed.Data)) + rangelog.EntryOverhead
+		e.maintenance.expiry.deletions.countCreatedKeys(proposed)
 	}
 	l.unreleased, e.leadership.proposalBytes = append(l.unreleased, batch), e.leadership.proposalBytes+batch.size
 	v.raft.ProposeEntries(entries)

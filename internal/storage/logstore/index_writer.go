@@ -55,6 +55,7 @@ type indexWriter struct {
 	segmentLiveBytes          segmentByteCounts
 	liveBytes                 int64 // Of the records that the index refers to.
 	entryCount, metadataBytes int64
+	deletionCount             int64 // The tombstones that were added.
 	changeCount               int64 // The writes and moves that were replayed or logged.
 	entryBuffer               []index.Entry
 }
@@ -120,6 +121,7 @@ func (w *indexWriter) accountRecord(storedRange *rangeIndex, subject *index.Entr
 	}
 	if added.IsTombstone() && !removed.IsTombstone() {
 		storedRange.deletionCount++
+		w.deletionCount++
 	}
 	if added.IsTombstone() {
 		storedRange.latestTombstoneVersion = max(storedRange.latestTombstoneVersion, subject.Version)

@@ -153,9 +153,11 @@ type Store struct {
 	backgroundRepairs backgroundRepairs
 	failures          chan error
 
-	writebackSignal, hintSignal, summarySignal, checkpointSignal, collectionSignal, reclaimSignal signal
-	closing                                                                                       chan struct{}
-	workers                                                                                       sync.WaitGroup
+	writebackSignal, hintSignal, summarySignal, checkpointSignal, collectionSignal, reclaimSignal, purgeSignal signal
+	// purgeDeletionCount is the deletionCount at which tombstones are purged before the next minute. writeMutex guards it.
+	purgeDeletionCount int64
+	closing            chan struct{}
+	workers            sync.WaitGroup
 }
 
 // signal wakes one goroutine. Notifications are merged.
@@ -176,7 +178,8 @@ func Open(directory string, options Options) (*Store, error) {
 	s := &Store{
 		options: options, fileSystem: options.getFileSystem(), directory: directory, stagingFiles: map[topology.RangeID]*stagingFile{},
 		writebackSignal: make(signal, 1), hintSignal: make(signal, 1), checkpointSignal: make(signal, 1), collectionSignal: make(signal, 1),
-		summarySignal: make(signal, 1), reclaimSignal: make(signal, 1), closing: make(chan struct{}), cursorOpenTimes: map[*cursor]time.Time{},
+		summarySignal: make(signal, 1), reclaimSignal: make(signal, 1), purgeSignal: make(signal, 1),
+		closing: make(chan struct{}), cursorOpenTimes: map[*cursor]time.Time{},
 		repairs:  repairState{records: map[record.LogAddress]*replacement{}, fetchedBytes: semaphore.NewWeighted(maxFetchedBytes)},
 		failures: make(chan error, 1), backgroundRepairs: backgroundRepairs{semaphore: make(chan struct{}, maxConcurrentRepairCount)},
 	}
@@ -206,7 +209,7 @@ func Open(directory string, options Options) (*Store, error) {
 		s.startWorker("collect garbage", s.collectionSignal, s.collectGarbage)
 		s.startWorker("free removed files", s.reclaimSignal, s.reclaimFiles)
 		s.startWorker("populate cache", s.cache.GetGrowthSignal(), func() error { s.cache.PopulateRing(s.isClosing); return nil })
-		s.startWorker("purge tombstones", nil, func() error { return s.purgeOldTombstones(time.Now()) })
+		s.startWorker("purge tombstones", s.purgeSignal, func() error { return s.purgeOldTombstones(time.Now()) })
 	}
 	return s, nil
 }

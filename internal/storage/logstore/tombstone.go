@@ -9,10 +9,10 @@ import (
 
 // purgeOldTombstones removes the tombstones whose retention has ended.
 func (s *Store) purgeOldTombstones(now time.Time) (err error) {
-	retainedFraction := s.getRetainedFraction()
+	limits := s.startPurge()
 	for rangeID := topology.RangeID(0); rangeID < s.getRangeLimit() && err == nil; rangeID++ {
 		if storedRange := s.getRange(rangeID); storedRange != nil {
-			err = s.purgeTombstones(rangeID, storedRange, s.sampleTombstones(storedRange, retainedFraction, now))
+			err = s.purgeTombstones(rangeID, storedRange, s.sampleTombstones(storedRange, limits, now))
 		}
 	}
 	return err

@@ -185,3 +185,22 @@ func TestNearlyFullIndexPurgesOnlyOldestTombstones(t *testing.T) {
 		require.Equal(t, expectedMinutes, lastMinute-h.store.getRange(0).tombstoneFloor.Load(), "%d deletions a minute", deletionsPerMinute)
 	}
 }
+
+func TestRecentTombstonesDoNotFillTheIndex(t *testing.T) {
+	const maxEntryCount, deletionsPerSecond = 10000, 500
+	h := newHarness(t, true)
+	h.store.options.IndexBytes = maxEntryCount * indexBytesPerKey
+	for second := range 120 {
+		h.now = h.now.Add(time.Second)
+		writes := buildWrites(second*deletionsPerSecond, deletionsPerSecond, storage.Record{Version: uint64(second + 1)})
+		require.NoError(t, h.store.Apply([]storage.Update{{Writes: writes}}))
+		require.Less(t, h.store.entryCount, int64(maxEntryCount))
+		if len(h.store.purgeSignal) > 0 {
+			<-h.store.purgeSignal
+			require.NoError(t, h.store.purgeOldTombstones(h.now))
+		}
+		if second > 30 {
+			require.Greater(t, h.store.entryCount, int64(maxEntryCount/2), "the purge has taken more than the oldest")
+		}
+	}
+}

@@ -48,6 +48,7 @@ func (s *Store) appendUpdates(updates []storage.Update) (delay time.Duration, _ 
 	}
 	err = s.recordFailure("apply", err)
 	s.recentWrites.addTerm(time.Now(), byteCount)
+	s.requestPurgeIfDue()
 	pressure, entryCount, freedBytes := s.getGarbagePressure(), s.entryCount, max(previousLiveBytes-s.liveBytes, 0)
 	s.writeMutex.Unlock()
 	s.divideSharedMemory(entryCount)
