@@ -11,7 +11,7 @@ import (
 type Log struct {
 	Base    storage.Position // The entry before the first.
 	Decoded []*Entry         // The entries after packed. Only AppendEntry extends it.
-	packed  []packedEntry
+	packed  packedEntries
 	lastRun run
 }
 
@@ -39,7 +39,7 @@ func (l *Log) GetLast() storage.Position { return l.GetPosition(l.GetLastIndex()
 func (l *Log) GetLastIndex() uint64 { return l.Base.Index + uint64(l.GetLength()) }
 
 // GetLength returns the number of entries.
-func (l *Log) GetLength() int { return len(l.packed) + len(l.Decoded) }
+func (l *Log) GetLength() int { return l.packed.getLength() + len(l.Decoded) }
 
 // GetEntry requires base.Index < index <= the last index. It decodes a packed entry at each call.
 func (l *Log) GetEntry(index uint64) *Entry {
@@ -91,18 +91,21 @@ func (l *Log) HasPosition(position storage.Position) bool {
 // affect an earlier copy or view of it.
 func (l *Log) DropSuffix(index uint64) {
 	if packedIndex := l.getLastPackedIndex(); index >= packedIndex {
-		l.packed, l.Decoded = slices.Clip(l.packed), slices.Clip(l.Decoded[:index-packedIndex])
+		l.packed.dropSuffix(l.packed.getLength())
+		l.Decoded = slices.Clip(l.Decoded[:index-packedIndex])
 	} else {
-		l.packed, l.Decoded = slices.Clip(l.packed[:index-l.Base.Index]), nil
+		l.packed.dropSuffix(int(index - l.Base.Index))
+		l.Decoded = nil
 	}
 }
 
 // DropPrefix removes the entries up to index.
 func (l *Log) DropPrefix(index uint64) {
 	droppedCount := int(index - l.Base.Index)
-	packedCount := min(droppedCount, len(l.packed))
+	packedCount := min(droppedCount, l.packed.getLength())
 	l.Base = l.GetPosition(index)
-	l.packed, l.Decoded = dropElements(l.packed, packedCount, 0), dropElements(l.Decoded, droppedCount-packedCount, spareEntryCount)
+	l.packed.dropPrefix(packedCount)
+	l.Decoded = dropElements(l.Decoded, droppedCount-packedCount, spareEntryCount)
 }
 
 // spareEntryCount saves a holder, whose log is short, a new array for almost every entry.

@@ -30,19 +30,19 @@ func (l *Log) PackPrefix(index uint64) {
 	}
 	count := int(index - l.getLastPackedIndex())
 	for _, e := range l.Decoded[:count] {
-		l.packed = append(l.packed, packEntry(e))
+		l.packed.appendEntry(packEntry(e))
 	}
 	l.Decoded = dropElements(l.Decoded, count, 2*minPackedCount)
 }
 
-func (l *Log) getLastPackedIndex() uint64 { return l.Base.Index + uint64(len(l.packed)) }
+func (l *Log) getLastPackedIndex() uint64 { return l.Base.Index + uint64(l.packed.getLength()) }
 
 // getPackedForm requires base.Index < index <= the last index.
 func (l *Log) getPackedForm(index uint64) packedEntry {
 	if packedIndex := l.getLastPackedIndex(); index > packedIndex {
 		return packEntry(l.Decoded[index-packedIndex-1])
 	}
-	return l.packed[index-l.Base.Index-1]
+	return l.packed.getEntry(int(index - l.Base.Index - 1))
 }
 
 func (l *Log) unpackEntry(index uint64) *Entry {

@@ -63,7 +63,7 @@ func TestPackedLogEqualsDecodedLog(t *testing.T) {
 		}
 		require.Len(t, log.GetEntriesAfter(log.Base.Index), len(expected))
 		require.True(t, slices.Equal(sharedBefore, shared), "the array of a view has changed")
-		maxPackedCount = max(maxPackedCount, len(log.packed))
+		maxPackedCount = max(maxPackedCount, log.packed.getLength())
 	}
 	require.Greater(t, maxPackedCount, 4*minPackedCount)
 }
