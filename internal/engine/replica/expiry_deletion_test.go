@@ -24,29 +24,32 @@ func (n *testNode) createExpiringKeys(firstIndex, keyCount int) {
 }
 
 func TestDeletionKeepsPaceWithCreationInOneRange(t *testing.T) {
-	const rate, keysPerEntry, secondCount = 20000, 500, 6
+	const rate, keysPerEntry, secondCount = 16000, 400, 4
 	c := newTestCluster(t)
 	leader := c.findNode(consensus.Leader)
 	for firstIndex := 0; firstIndex < secondCount*rate; firstIndex += keysPerEntry {
 		leader.createExpiringKeys(firstIndex, keysPerEntry)
 		c.runFor(time.Second * keysPerEntry / rate)
 	}
-	require.Less(t, leader.store.CountKeys(0), int64(3*rate/2))
+	require.Less(t, leader.store.CountKeys(0), int64(rate))
 }
 
-func TestOverloadDoesNotStopDeletion(t *testing.T) {
+func TestLastingOverloadDelaysDeletionsInsteadOfStoppingThem(t *testing.T) {
 	c := newTestCluster(t)
 	leader := c.findNode(consensus.Leader)
-	r, keyCount := leader.getReplica(), leader.store.CountKeys(0)
+	c.runFor(5 * time.Second)
 	request, err := command.Parse(2, [][]byte{[]byte("INCR"), []byte("counter")})
 	require.NoError(t, err)
-	// One forward stands for a series of writes, each of which has waited for 2 s.
-	waiting := leader.engine.newOperation(request, message.FromClient, time.Hour, func([]byte, message.Outcome) {})
-	leader.createExpiringKeys(0, 10)
-	c.runUntil("the keys", func() bool { return leader.store.CountKeys(0) > keyCount })
-	r.forwardedWrites, r.forwardPeer = []*operation{waiting}, leader.engine.self
-	c.runUntil("the deletion", func() bool {
-		waiting.arrival.Time = r.getCurrentArrival().Time - 2000
-		return leader.store.CountKeys(0) == keyCount
-	})
+	r, startedAt := leader.getReplica(), c.now
+	admitBesideWaitingWrite := func() bool {
+		waiting, now := leader.engine.newOperation(request, message.FromClient, time.Hour, func([]byte, message.Outcome) {}), r.getCurrentArrival().Time
+		waiting.arrival.Time, r.forwardedWrites = now-clientTimeout.Milliseconds(), []*operation{waiting}
+		defer func() { r.forwardedWrites = nil }()
+		return r.admitDeletions(now)
+	}
+	c.runUntil("admitted deletions", admitBesideWaitingWrite)
+	require.Greater(t, c.now.Sub(startedAt), clientTimeout, "a single waiting write must stop every deletion")
+	c.runFor(clientTimeout)
+	require.True(t, r.admitDeletions(r.getCurrentArrival().Time))
+	require.Zero(t, r.expiry.scanProgress.DeletionLag)
 }
