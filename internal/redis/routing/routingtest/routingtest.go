@@ -61,10 +61,21 @@ func (n *Node) GetAddress() string { return n.Listener.Addr().String() }
 
 // Cluster has two copies in each site with two nodes.
 type Cluster struct {
-	Topology    *topology.Cluster
-	Nodes       map[string]*Node
-	handler     Handler
-	clockOrigin time.Time
+	Topology *topology.Cluster
+	Nodes    map[string]*Node
+	// EditRoutes, if set, changes each reply to CLUSTER ROUTES. With RequiresLogin, only a user gets one.
+	EditRoutes    atomic.Pointer[func(*slotmap.Routes)]
+	RequiresLogin atomic.Bool
+	handler       Handler
+	clockOrigin   time.Time
+}
+
+// SetKeyspace makes every node report the keyspace "eu", with the prefix "eu:", in a configuration with rank.
+func (c *Cluster) SetKeyspace(rank uint64, sites ...string) {
+	c.EditRoutes.Store(new(func(routes *slotmap.Routes) {
+		keyspace := topology.Keyspace{Name: "eu", Prefix: "eu:", Sites: sites}
+		routes.Rank, routes.Keyspaces = rank, []slotmap.KeyspaceRoute{{Keyspace: keyspace, CanServe: keyspace.HasSite(routes.Site)}}
+	}))
 }
 
 // StartCluster takes node names of the form SITE-INDEX. Slot 0 is served by the first node of each site.
@@ -149,7 +160,7 @@ func (c *Cluster) runCommand(request *Request) string {
 		return "-ERR unknown subcommand\r\n"
 	case name == "CLIENT CALL" && len(arguments) == 2:
 		return fmt.Sprintf("*2\r\n:%d\r\n:0\r\n", topology.LatestClusterVersion)
-	case name == "CLIENT PRIORITY":
+	case name == "CLIENT PRIORITY" && len(arguments) > 2:
 		request.IsLowPriority = arguments[2] == "LOW"
 	case name == "CLIENT CLOCK":
 		if len(arguments) > 2 {
@@ -161,13 +172,19 @@ func (c *Cluster) runCommand(request *Request) string {
 	case name == "CLIENT DEADLINE":
 		request.Deadline = origin.Add(time.Duration(number) * time.Millisecond)
 		return fmt.Sprintf("*2\r\n:%d\r\n:1\r\n", time.Since(origin).Milliseconds())
+	case arguments[0] == "CLUSTER" && c.RequiresLogin.Load() && request.UserName == "":
+		return "-NOAUTH Authentication required.\r\n"
 	case name == "CLUSTER MEMBERS":
 		members, _ := json.Marshal(c.Topology)
 		return string(protocol.AppendBulk(nil, members))
 	case name == "CLUSTER ROUTES":
-		routes, _ := json.Marshal(slotmap.Routes{Site: n.Site, CanServe: true, Intervals: slotmap.ListRoutes(c.Topology, n.Site, nil),
-			Keyspaces: slotmap.ListKeyspaceRoutes(c.Topology, func(id topology.KeyspaceID) bool { return c.Topology.GetKeyspace(id).IsServedAt(n.Site) })})
-		return string(protocol.AppendBulk(nil, routes))
+		routes := slotmap.Routes{Site: n.Site, CanServe: true, Intervals: slotmap.ListRoutes(c.Topology, n.Site, nil),
+			Keyspaces: slotmap.ListKeyspaceRoutes(c.Topology, func(id topology.KeyspaceID) bool { return c.Topology.GetKeyspace(id).IsServedAt(n.Site) })}
+		if editRoutes := c.EditRoutes.Load(); editRoutes != nil {
+			(*editRoutes)(&routes)
+		}
+		encoded, _ := json.Marshal(routes)
+		return string(protocol.AppendBulk(nil, encoded))
 	default:
 		return c.handler(*request)
 	}
