@@ -70,9 +70,10 @@ func (s site) authorizePurchase(ctx context.Context, p purchase) (authorization,
 	}
 	// The debit is one global write. Its script checks again, so no purchase follows a freeze.
 	year, month, day := p.time.UTC().Date()
-	expiresAt := time.Date(year, month+2, 1, 0, 0, 0, 0, time.UTC)
+	startsAt := time.Date(year, month, 1, 0, 0, 0, 0, time.UTC)
+	expiresAt := startsAt.AddDate(0, 2, 0)
 	debit := purchaseScript.NewCall([]string{freezeKey, revocationKey, formatKey(p.card, "limits"), p.getTotalsKey()},
-		fmt.Sprint(day), fmt.Sprint(p.amount), fmt.Sprint(expiresAt.Unix()))
+		fmt.Sprint(day), fmt.Sprint(p.amount), fmt.Sprint(startsAt.Unix()), fmt.Sprint(expiresAt.Unix()))
 	result, err := s.RunCommand(ctx, debit.WithID(idKey, idRetention))
 	if err != nil {
 		return authorization{}, fmt.Errorf("debit of purchase %s: %w", p.id, err)

@@ -1,7 +1,13 @@
 -- Debits a purchase if the card and its token are usable, and the amount fits the daily and the monthly limit.
 -- Returns the decision, and the totals of the day and the month.
 local freeze_key, revocation_key, limits_key, totals_key = unpack(KEYS)
-local day, amount_text, expires_at = unpack(ARGV)
+local day, amount_text, starts_at, expires_at = unpack(ARGV)
+
+-- A terminal's clock can be wrong. A month whose totals have expired, or that has not begun, would have its whole limits again.
+local now, margin = tonumber(redis.call('TIME')[1]), 24 * 3600
+if now < starts_at - margin or now > expires_at - margin then
+  return {'declined: the date is not current', 0, 0}
+end
 
 local amount = tonumber(amount_text)
 local limits = redis.call('HMGET', limits_key, 'daily', 'monthly')

@@ -99,6 +99,18 @@ func checkPurchases(t testing.TB, reader site, records []recordedPurchase, daily
 	return countsByDecision
 }
 
+func TestPurchaseWithADistantDateIsDeclined(t *testing.T) {
+	_, sites := startSites(t)
+	require.NoError(t, sites[0].setLimits(t.Context(), testCard, 100, 150))
+	year, month, _ := time.Now().UTC().Date()
+	for _, monthOffset := range []time.Month{-700, -2, 2, 0} {
+		p := purchase{id: fmt.Sprint(int(monthOffset)), card: testCard, amount: 90, time: time.Date(year, month+monthOffset, 1, 12, 0, 0, 0, time.UTC)}
+		answer, err := sites[0].authorizePurchase(t.Context(), p)
+		require.NoError(t, err)
+		require.Equal(t, monthOffset == 0, answer.isApproved(), "%v: %v", p.time, answer)
+	}
+}
+
 // injectFaults fails each node in turn, and so the card's leader too.
 func injectFaults(t *testing.T, cluster *devcluster.Cluster, interval time.Duration) {
 	ctx := t.Context()

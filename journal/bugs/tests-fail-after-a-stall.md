@@ -9,7 +9,7 @@
 | `TestFullIndexRefusesNoOverwrite` | Refused batches counted toward the limit of batches | Count each batch once |
 | Five tests of the proxy's timeouts, and `TestRunAvoidsFailedNode` | They sleep for a part of a real timeout, and expect that the rest remains | `stalltest.Run`, also for the proxy's other tests with a short timeout |
 | `TestOneFailureAnswersAllDeferredReads`, `TestLargeReadsBetweenWritesOfTheirSlotSucceed` | The timeouts of a dial and of a silent link were constants | They are options of the router, which the fixture sets to a minute |
-| `TestTCPCrossesMTUBlackHole` | One case had a handshake timeout above that of unacknowledged bytes, unlike production | Both cases have the short one |
+| `TestTCPCrossesMTUBlackHole` | One case had a handshake timeout above that of unacknowledged bytes, unlike production | Both cases have the short one. It still failed 2 of 3 paused runs, because a stall ends the connection with an error before it counts as half-open, so it also uses `stalltest.Run` |
 
 `stalltest.Run` measures how late a goroutine of the process runs. It repeats a failed scenario only if those delays added up to 100 ms before the failure, and at most four times.
 Every assertion is unchanged. Virtual time would be better, but the proxy's event loops need real sockets, which `testing/synctest` cannot wait for.

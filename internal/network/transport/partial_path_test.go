@@ -10,9 +10,10 @@ import (
 	"github.com/leasekv/leasekv/internal/admin/status"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/dev/wan"
+	"github.com/leasekv/leasekv/internal/testing/stalltest"
 )
 
-func setFilter(t *testing.T, emulator *wan.Emulator, filter wan.Filter) {
+func setFilter(t testing.TB, emulator *wan.Emulator, filter wan.Filter) {
 	require.NoError(t, emulator.SetFaults(wan.Faults{Filters: map[string]wan.Filter{"b": filter}}))
 }
 
@@ -68,26 +69,28 @@ func TestPartialPathLosesNoMessage(t *testing.T) {
 func TestTCPCrossesMTUBlackHole(t *testing.T) {
 	t.Parallel()
 	for _, isConnected := range []bool{false, true} {
-		emulator := newTestEmulator(t, "a", 4)
-		sender, receiver := testMode{credentials: newTestCredentials(t)}.newPair(t, emulator)
-		sender.timeouts.receipt, receiver.timeouts.receipt = 120*time.Millisecond, 120*time.Millisecond
-		sender.timeouts.handshake = time.Second // As in production, it is below the timeout of unacknowledged bytes.
-		// A late reply lets the sender see the end of the previous connection first.
-		receiver.options.GetClusterID = func() uint64 {
-			time.Sleep(20 * time.Millisecond)
-			return testClusterID
-		}
-		receiver.Start(receiver.recordNonEmptyMessage)
-		if isConnected {
-			sender.Send(2, SnapshotChannel, buildPayload(1, 1))
-			receiver.requireSequences(t, 1)
-		}
-		setFilter(t, emulator, wan.Filter{MTU: 1280})
-		waitUntil(t, "a large message arrives", func() bool {
-			sender.Send(2, SnapshotChannel, buildPayload(2, 200))
-			return slices.Contains(receiver.getSequences(), 2)
+		stalltest.Run(t, func(t testing.TB) { // After a stall, the connection ends with an error instead.
+			emulator := newTestEmulator(t, "a", 4)
+			sender, receiver := testMode{credentials: newTestCredentials(t)}.newPair(t, emulator)
+			sender.timeouts.receipt, receiver.timeouts.receipt = 120*time.Millisecond, 120*time.Millisecond
+			sender.timeouts.handshake = time.Second // As in production, it is below the timeout of unacknowledged bytes.
+			// A late reply lets the sender see the end of the previous connection first.
+			receiver.options.GetClusterID = func() uint64 {
+				time.Sleep(20 * time.Millisecond)
+				return testClusterID
+			}
+			receiver.Start(receiver.recordNonEmptyMessage)
+			if isConnected {
+				sender.Send(2, SnapshotChannel, buildPayload(1, 1))
+				receiver.requireSequences(t, 1)
+			}
+			setFilter(t, emulator, wan.Filter{MTU: 1280})
+			waitUntil(t, "a large message arrives", func() bool {
+				sender.Send(2, SnapshotChannel, buildPayload(2, 200))
+				return slices.Contains(receiver.getSequences(), 2)
+			})
+			require.True(t, !isConnected || sender.listsProblem(status.HalfOpenConnection))
 		})
-		require.True(t, !isConnected || sender.listsProblem(status.HalfOpenConnection))
 	}
 }
 

@@ -139,20 +139,20 @@ func parseRandomFields(o *operation) error {
 	return err
 }
 
-// readRandomFields seeds its generator from its parameters, so that a repeated evaluation has the same reply.
-func readRandomFields(reply []byte, protocolVersion int, arguments [][]byte, records []storage.Record, now clock.Interval) []byte {
-	hash, random := hashvalue.Hash(records[0].Value), rand.New(rand.NewPCG(uint64(now.Latest), uint64(len(reply))))
+// readRandomFields differs between evaluations, which is safe because only one of them is logged or sent.
+func readRandomFields(reply []byte, protocolVersion int, arguments [][]byte, records []storage.Record, _ clock.Interval) []byte {
+	hash := hashvalue.Hash(records[0].Value)
 	fieldCount := hash.CountFields()
 	if len(arguments) == 2 && fieldCount == 0 {
 		return AppendNull(reply, protocolVersion)
 	} else if len(arguments) == 2 {
-		return namesOnly.appendField(reply, hash, random.IntN(fieldCount))
+		return namesOnly.appendField(reply, hash, rand.IntN(fieldCount))
 	}
 	count, parts, err := parseRandomFieldOptions(arguments[2:])
 	if err != nil {
 		return AppendError(reply, err)
 	}
-	indexes := drawIndexes(random, fieldCount, int(min(count, int64(fieldCount))))
+	indexes := drawIndexes(fieldCount, int(min(count, int64(fieldCount))))
 	hasPairs, elementCount := parts.hasValue && protocolVersion == 3, len(indexes)
 	if !hasPairs {
 		elementCount = parts.countElements(len(indexes))
@@ -168,13 +168,13 @@ func readRandomFields(reply []byte, protocolVersion int, arguments [][]byte, rec
 }
 
 // drawIndexes returns count distinct indexes below end, or -count independent ones. Its cost does not depend on end.
-func drawIndexes(random *rand.Rand, end, count int) (indexes []int) {
+func drawIndexes(end, count int) (indexes []int) {
 	for end > 0 && len(indexes) < -count {
-		indexes = append(indexes, random.IntN(end))
+		indexes = append(indexes, rand.IntN(end))
 	}
 	shifts := map[int]int{} // A Fisher-Yates shuffle of the array that has i+shifts[i] at each index i.
 	for first := range count {
-		drawn := first + random.IntN(end-first)
+		drawn := first + rand.IntN(end-first)
 		indexes = append(indexes, drawn+shifts[drawn])
 		shifts[drawn] = first + shifts[first] - drawn
 	}

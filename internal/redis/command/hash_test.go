@@ -3,7 +3,6 @@ package command
 import (
 	"bytes"
 	"fmt"
-	"math/rand/v2"
 	"runtime"
 	"strings"
 	"testing"
@@ -116,8 +115,8 @@ func TestGrowthOfHashIsItsNewFields(t *testing.T) {
 }
 
 func TestDrawnIndexesAreDistinct(t *testing.T) {
-	for seed := range uint64(100) {
-		require.ElementsMatch(t, []int{0, 1, 2, 3, 4}, drawIndexes(rand.New(rand.NewPCG(seed, 0)), 5, 5))
+	for range 100 {
+		require.ElementsMatch(t, []int{0, 1, 2, 3, 4}, drawIndexes(5, 5))
 	}
 }
 

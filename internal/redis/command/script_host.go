@@ -69,8 +69,7 @@ func (h *scriptHost) runScript(compiled *script.Script, spec *Spec, arguments []
 	}
 	reply, protocolVersion := h.reply, h.protocol
 	call := script.Call{
-		Keys: h.keys, Arguments: arguments[end:], Host: h, Pause: h.pause, IsRESP3: protocolVersion == 3,
-		RandomSeed: uint64(h.now.Latest) + h.entryIndex<<32 + uint64(h.scriptCost.RunStepCount), UsedStepCount: h.scriptCost.RunStepCount,
+		Keys: h.keys, Arguments: arguments[end:], Host: h, Pause: h.pause, IsRESP3: protocolVersion == 3, UsedStepCount: h.scriptCost.RunStepCount,
 	}
 	if h.isShort {
 		call.UsedStepCount += script.MaxStepCount - MaxShortScriptStepCount

@@ -31,8 +31,6 @@ type clientState struct {
 	clientDeadline time.Duration
 	// libraryName outlasts RESET.
 	libraryName string
-	// A library that has pipelined a write gets refusals that it does not resend, as from a node.
-	hasPipelinedWrite bool
 	// isCachingRequested refuses the command or transaction after CLIENT CACHING YES, as a node does.
 	isCachingRequested bool
 	transaction        *transaction

@@ -71,11 +71,10 @@ type ordering struct {
 	mayHaveBacklog bool
 	abandonment    resp.AbandonmentDetector
 	// receivedAt is when the current input was read, or when the session last resumed after backpressure or an earlier read.
-	receivedAt     time.Time
-	arrivals       *resp.ArrivalTracker
-	bulkWindow     bulkWindow
-	bulkQueues     bulkQueues
-	lastKeyRequest request // Until its reply is sent.
+	receivedAt time.Time
+	arrivals   *resp.ArrivalTracker
+	bulkWindow bulkWindow
+	bulkQueues bulkQueues
 	// keyspaceVersion is that under which all unanswered requests were located.
 	keyspaceVersion  routing.KeyspaceVersion
 	hasAwaitedRoutes bool
@@ -148,11 +147,8 @@ func (s *session) submitRequest(r request, required *link) {
 	s.peakSlotCount = max(s.peakSlotCount, len(s.slots))
 	r.call.memorySize += len(r.payload) + requestOverhead
 	s.addMemoryUsage(len(r.payload) + requestOverhead)
-	if hasKeys(r.slot) && !s.hasPipelinedWrite {
-		if last := s.lastKeyRequest; last.call != nil && last.call != r.call {
-			s.hasPipelinedWrite = last.isWrite || r.isWrite
-		}
-		s.lastKeyRequest = request{call: r.call, isWrite: r.isWrite}
+	if hasKeys(r.slot) {
+		s.resends.recordKeyRequest(r)
 	}
 	isRead, followsRead := !r.isWrite && required == nil, s.slots[r.slot].batch != nil
 	hasWaited := s.waitUntil(func() bool {

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/routing"
 	"github.com/leasekv/leasekv/internal/testing/stalltest"
 )
@@ -341,6 +343,34 @@ func TestOnlyALibraryThatPipelinesWritesGetsPipelinedRefusals(t *testing.T) {
 		client.sendCommands("SET bar 1", "SET bar 2")
 		c.nodes[0].expectCommands("SET bar 1", "SET bar 2").sendReplies("-TRYAGAIN x", "+OK")
 		client.expectReplies(expected, "+OK")
+	}
+}
+
+func TestRefusalForbidsAResendOfAnyInputBehindIt(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	incomplete := []byte("*3\r\n$3\r\nSET\r\n")
+	for _, testCase := range []struct {
+		refused    string
+		laterInput []byte
+	}{
+		{"SET bar 1", incomplete},
+		{"SET bar 1", protocol.EncodePipeline("DBSIZE")},
+		{"GET bar", incomplete},
+	} {
+		library := c.connectClient("CLIENT SETINFO LIB-NAME go-redis")
+		library.expectReplies("+OK")
+		_, err := library.connection.Write(append(protocol.EncodePipeline(testCase.refused), testCase.laterInput...))
+		require.NoError(t, err)
+		for _, n := range c.nodes {
+			if n.expectCommands(testCase.refused).sendReplies("-TRYAGAIN x"); testCase.refused != "GET bar" {
+				break
+			}
+		}
+		library.expectReplies("-TRYAGAIN_PIPELINED x")
+		if !bytes.Equal(testCase.laterInput, incomplete) {
+			c.nodes[1].expectCommands("DBSIZE").sendReplies(":0")
+			library.expectReplies(":0")
+		}
 	}
 }
 

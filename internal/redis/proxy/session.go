@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"runtime"
 	"sync"
@@ -77,6 +78,7 @@ type session struct {
 	unauthenticatedCount int
 	abandonmentCheckedAt time.Time
 	ordering
+	resends resendGuard
 }
 
 func newSession(p *Proxy, socket *eventloop.Socket, id int64) *session {
@@ -217,6 +219,7 @@ func (s *session) consumeInput(size int) {
 
 func (s *session) executeCommands(parser *protocol.Parser, input []byte) (unparsed []byte) {
 	for len(input) > 0 && !s.isClosing {
+		s.resends.recordInput(s.callCount)
 		size, err := parser.ParseCommand(input)
 		arguments := parser.Arguments
 		if err != nil {
@@ -236,8 +239,14 @@ func (s *session) executeCommands(parser *protocol.Parser, input []byte) (unpars
 			if s.loopArgumentCount += len(arguments); s.loopArgumentCount > maxLoopArgumentCount {
 				s.socket.LeaveLoop()
 			}
+			if len(input) > 0 {
+				s.resends.recordInput(math.MaxUint64) // The command may be refused at once.
+			}
 			s.executeCommand(arguments)
 		}
+	}
+	if len(input) == 0 {
+		s.resends.followedSequence = 0
 	}
 	return input
 }
@@ -334,12 +343,7 @@ func (s *session) answerRequest(r request, reply []byte) {
 		if reply = first.replies[0]; first.merge != nil {
 			reply = first.merge(first.replies)
 		}
-		if s.libraryName != "" && s.hasPipelinedWrite {
-			reply = protocol.ForbidResend(reply)
-		}
-		if s.lastKeyRequest.call == first {
-			s.lastKeyRequest = request{}
-		}
+		reply = s.resends.guardReply(first, reply, s.libraryName != "")
 		if r.payload != nil && len(s.calls.elements) == 0 { // Local replies come in bursts, which the sender combines.
 			reply = s.sendDirectly(reply)
 		}

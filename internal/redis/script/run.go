@@ -20,8 +20,6 @@ type Call struct {
 	Host            Host
 	// IsRESP3 selects the protocol of the script's reply.
 	IsRESP3 bool
-	// RandomSeed determines math.random.
-	RandomSeed uint64
 	// UsedStepCount is the part of MaxStepCount that earlier scripts of the same transaction have used.
 	UsedStepCount int
 	// Pause, if not nil, is called about every 0.2 ms of the run.
@@ -73,7 +71,7 @@ func (s *Script) Run(buffer []byte, call Call) (reply []byte, result Result) {
 	e := executionPool.Get().(*execution)
 	e.Call, e.freeReplyBuffer = call, e.replyBuffer[:0]
 	e.state.Pause = call.Pause
-	stepCount, failure := e.state.RunWithBudget(MaxStepCount-call.UsedStepCount, call.RandomSeed, func() {
+	stepCount, failure := e.state.RunWithBudget(MaxStepCount-call.UsedStepCount, func() {
 		reply = e.appendReply(buffer, e.state.CallFunction(s.main), 0)
 	})
 	if failure != nil {

@@ -1,5 +1,5 @@
 // Package script compiles, caches and runs the Lua scripts of EVAL, with Valkey's libraries and reply conversions.
-// A run is deterministic, is bounded by a count of steps, and reaches nothing but its Call.
+// A run is deterministic apart from math.random, is bounded by a count of steps, and reaches nothing but its Call.
 package script
 
 import (

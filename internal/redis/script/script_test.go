@@ -130,6 +130,7 @@ func TestConcurrentRunsAreDeterministicAndIsolated(t *testing.T) {
 		local t, order = {}, ''
 		for _, key in ipairs{'z', 'a', 2.5, true, t, type, 'm'} do t[key] = 1 end
 		for key in pairs(t) do order = order .. tostring(key) .. ',' end
+		math.randomseed(0)
 		order = order .. math.random(1000) .. KEYS[1] .. #ARGV .. tostring(redis.call('get', KEYS[1]))
 		KEYS[1], ARGV[2] = 'changed', 'added'
 		assert(not getmetatable(KEYS) and not ARGV.field)
@@ -150,10 +151,12 @@ func TestConcurrentRunsAreDeterministicAndIsolated(t *testing.T) {
 		})
 	}
 	group.Wait()
-	call := newTestCall()
-	call.RandomSeed = 1
-	reply, _ := script.Run(nil, call)
-	assert.NotEqual(t, expected, reply)
+	const seedingSource = "local drawn = tostring(math.random()) math.randomseed(5) return drawn"
+	replies := map[string]bool{}
+	for range 10 {
+		replies[evaluateWithProtocol(seedingSource, false)] = true
+	}
+	assert.Len(t, replies, 10, "a seed has outlasted its run")
 }
 
 func TestEnvironmentHasNoAccessToProcess(t *testing.T) {

@@ -1,6 +1,9 @@
 package lua
 
-import "math"
+import (
+	"math"
+	"math/rand/v2"
+)
 
 const (
 	mathStepCount    = 4 // For a transcendental function.
@@ -82,14 +85,21 @@ func findExtreme(s *State, a Arguments, sign float64) Value {
 	return WrapNumber(extreme)
 }
 
-// randomSource is POSIX's lrand48, so that a seed gives the same sequence as in Valkey.
-type randomSource uint64
+// randomSource is POSIX's lrand48 after setSeed, so that a seed gives the same sequence as in Valkey. Until then it is the
+// process's generator: any state of 48 bits would repeat among a few million runs.
+type randomSource struct {
+	state   uint64
+	hasSeed bool
+}
 
-func (r *randomSource) setSeed(seed uint32) { *r = randomSource(seed)<<16 | 0x330e }
+func (r *randomSource) setSeed(seed uint32) { *r = randomSource{uint64(seed)<<16 | 0x330e, true} }
 
 func (r *randomSource) generateFraction() float64 {
-	*r = (*r*0x5deece66d + 0xb) % (1 << 48)
-	return float64(*r>>17%math.MaxInt32) / math.MaxInt32
+	if !r.hasSeed {
+		return rand.Float64()
+	}
+	r.state = (r.state*0x5deece66d + 0xb) % (1 << 48)
+	return float64(r.state>>17%math.MaxInt32) / math.MaxInt32
 }
 
 func generateRandomNumber(s *State, a Arguments) Value {

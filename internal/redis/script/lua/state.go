@@ -70,14 +70,14 @@ const InternalErrorPrefix = "internal error of the interpreter: "
 const retainedStackSize = 48
 
 // RunWithBudget calls body, which may use the methods of s, with stepCount steps. It returns the number used.
-func (s *State) RunWithBudget(stepCount int, randomSeed uint64, body func()) (usedStepCount int, failure *Failure) {
+func (s *State) RunWithBudget(stepCount int, body func()) (usedStepCount int, failure *Failure) {
 	if s.stack == nil {
 		s.stack = make([]Value, 0, retainedStackSize)
 	}
 	retainedStack := s.stack
 	s.setBudget(stepCount)
 	s.line = 1
-	s.random.setSeed(uint32(randomSeed ^ randomSeed>>32))
+	s.random = randomSource{}
 	defer func() {
 		usedStepCount = max(0, stepCount-max(0, s.remainingStepCount+s.laterStepCount))
 		switch cause := recover().(type) {

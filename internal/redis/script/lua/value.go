@@ -1,4 +1,4 @@
-// Package lua evaluates Lua 5.1 deterministically, within a budget of steps. It parses with gopher-lua, and compiles
+// Package lua evaluates Lua 5.1 within a budget of steps. It parses with gopher-lua, and compiles
 // the syntax tree to Go closures; journal/lua-interpreter.md explains why it does not use that library's virtual machine.
 //
 // Every operation whose time or allocation depends on its operands must call a Charge method in proportion, before
