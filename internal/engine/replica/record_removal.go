@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
@@ -18,7 +17,7 @@ import (
 // elapsed clock since it saw the record's entry, so no wall clock is involved. By then no leader accepts an attempt of the call.
 
 const (
-	// recordRetention allows for the drift of the clocks, and for a suspension that is too short for the client to detect.
+	// recordRetention allows for writeTimeout, the drift of the clocks, and a suspension that is too short for the client to detect.
 	recordRetention      = protocol.MaxCallDuration + recordSampleInterval
 	recordSampleInterval = 15 * time.Second
 	// maxRemovalLength bounds the keys of one entry.
@@ -104,8 +103,7 @@ func (e *Engine) startRecordScan() {
 }
 
 // proposeRecordRemoval deletes keys, which were read from a store that had the entries up to stored. It keeps those that a later
-// entry has written, and those of the accepted proposals, which a pause of this node may have delayed beyond recordRetention.
-// After a result of false, the next sample repeats the scan.
+// entry has written. After a result of false, the next sample repeats the scan.
 func (v *voter) proposeRecordRemoval(keys [][]byte, stored indexMark) (isDone bool) {
 	e := v.replica.engine
 	if v.replica.generation != stored.generation || stored.index < v.log.Base.Index {
@@ -114,45 +112,24 @@ func (v *voter) proposeRecordRemoval(keys [][]byte, stored indexMark) (isDone bo
 	if len(keys) == 0 {
 		return true
 	}
-	isUsed := map[string]bool{}
-	markUsed := func(key []byte) {
-		if keyvalue.IsDeduplicationKey(key) {
-			isUsed[string(key)] = true
-		}
-	}
+	isRewritten := map[string]bool{}
 	for _, later := range v.log.GetEntriesAfter(stored.index) {
 		for index := 0; later.Kind == rangelog.CommandEntry && index < len(later.Writes); index++ {
-			markUsed(later.Writes[index].Key)
+			if key := later.Writes[index].Key; keyvalue.IsDeduplicationKey(key) {
+				isRewritten[string(key)] = true
+			}
 		}
 	}
-	for p := range v.iterateAcceptedProposals() {
-		for _, key := range p.request.GetStoredKeys() {
-			markUsed(key)
-		}
-	}
-	if keys = slices.DeleteFunc(keys, func(key []byte) bool { return isUsed[string(key)] }); len(keys) == 0 {
+	if keys = slices.DeleteFunc(keys, func(key []byte) bool { return isRewritten[string(key)] }); len(keys) == 0 {
 		return true
 	}
+	// A pause of this node may have delayed an accepted attempt beyond recordRetention.
+	v.expireWaitingProposals()
+	v.dropProposals(func(p *proposal) bool { return e.clock.now.Sub(p.receivedAt) > writeTimeout })
 	data := rangelog.EncodeRecordRemoval(keys)
 	if byteCount := int64(len(data)); !e.isSpaceAmple() && (v.chargeVoters(new(proposal), byteCount, true).Node != 0 || !e.reserveLogSpace(byteCount)) {
 		return false
 	}
 	v.proposeData(data)
 	return true
-}
-
-// iterateAcceptedProposals yields the proposals that this leader has accepted and not yet evaluated.
-func (v *voter) iterateAcceptedProposals() iter.Seq[*proposal] {
-	return func(yield func(*proposal) bool) {
-		for _, p := range v.proposals {
-			if !yield(p) {
-				return
-			}
-		}
-		for write := range v.leader.waiting.all.IterateWrites() {
-			if !yield(write.proposal) {
-				return
-			}
-		}
-	}
 }

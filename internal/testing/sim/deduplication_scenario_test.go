@@ -109,7 +109,7 @@ var deduplicationScenarios = []scenario{
 		s.runFor(maxRecordLifetime - protocol.MaxCallDuration + time.Second)
 		s.requireCallReply(1, recordedCall{sequence: 2}, formatCallReply(2))
 	}},
-	{"removal-keeps-record-of-accepted-attempt", 1, 0, nil, func(s *simulation) {
+	{"removal-does-not-revive-accepted-attempt", 1, 0, nil, func(s *simulation) {
 		const sessionCount = 16
 		for session := range sessionCount {
 			s.requireCallReply(1, recordedCall{session: session, sequence: 1}, formatCallReply(1))
