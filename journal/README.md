@@ -73,6 +73,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [Standby sites](standbys.md)
 - [Regional keyspaces: ranges, engines and creation](keyspaces.md)
 - [Regional keyspaces: commands, clients and tools](keyspace-clients.md)
+- [Residency under old configurations](confirmed-configuration.md)
 
 ## Users, settings and versions
 
