@@ -67,6 +67,32 @@ func readArrival(r *wire.Reader) Arrival {
 	return Arrival{Time: field.ReadDuration(r).Milliseconds(), CommittedIndex: r.ReadUvarint()}
 }
 
+// Submission describes how a client's connection submitted a write. Wire versions before 10 ignore it.
+type Submission struct {
+	// WaitTime is how long the write had waited, in its connection or at forwarding nodes, when the engine of its origin got it (rule R10).
+	// It is zero unless the write has waited there, or in the origin's window.
+	WaitTime time.Duration
+	// SequenceID and SequenceIndex are a command.SequencePosition.
+	SequenceID, SequenceIndex uint64
+}
+
+const maxSubmissionSize = 1 + 3*binary.MaxVarintLen64
+
+// appendTo omits the zero value. Any other begins with a true flag.
+func (m Submission) appendTo(buffer []byte) []byte {
+	if m == (Submission{}) {
+		return buffer
+	}
+	return wire.AppendUvarints(buffer, wire.EncodeBool(true), field.EncodeDuration(m.WaitTime), m.SequenceID, m.SequenceIndex)
+}
+
+func readSubmission(r *wire.Reader) Submission {
+	if !r.HasMore() || !r.ReadBool() {
+		return Submission{}
+	}
+	return Submission{field.ReadDuration(r), r.ReadUvarint(), r.ReadUvarint()}
+}
+
 // Proposal is a client write on its way from its origin into the log (rule R5).
 type Proposal struct {
 	rangelog.RequestID
@@ -86,20 +112,21 @@ type Proposal struct {
 	Deadline Deadline
 	Arrival  Arrival
 	// SentAt is the sender's elapsed time, as in LeaseRequest. It is zero from wire version 8, which also ignores it.
-	SentAt clock.Instant
+	SentAt     clock.Instant
+	Submission Submission
 }
 
 // AppendTo implements Record.
 func (m *Proposal) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
 	buffer, offset := beginRecord(buffer, ProposalKind, rangeID, uint64(m.Origin), m.Sequence, uint64(m.OriginNode), m.Previous, m.AfterIndex,
 		wire.EncodeBool(m.IsResent), uint64(m.Priority), m.RelayCount, field.EncodeDuration(m.Age))
-	var scratch [maxDeadlineSize + maxArrivalSize + binary.MaxVarintLen64]byte
+	var scratch [maxDeadlineSize + maxArrivalSize + binary.MaxVarintLen64 + maxSubmissionSize]byte
 	trailer := m.Deadline.appendTo(scratch[:0])
-	if m.Arrival.Time != 0 || m.SentAt != 0 {
+	if m.Arrival.Time != 0 || m.SentAt != 0 || m.Submission != (Submission{}) {
 		if len(trailer) == 0 {
 			trailer = append(trailer, 0) // The ReferenceAt of no deadline.
 		}
-		trailer = wire.AppendUvarints(trailer, uint64(m.Arrival.Time), m.Arrival.CommittedIndex, field.EncodeInstant(m.SentAt))
+		trailer = m.Submission.appendTo(wire.AppendUvarints(trailer, uint64(m.Arrival.Time), m.Arrival.CommittedIndex, field.EncodeInstant(m.SentAt)))
 	}
 	return finishWithTrailer(buffer, offset, m.Payload, trailer)
 }
@@ -110,7 +137,7 @@ func (d *Decoder) ReadProposal() Proposal {
 	return Proposal{
 		RequestID: d.ReadRequestID(), OriginNode: field.ReadNodeID(r), Previous: r.ReadUvarint(), AfterIndex: r.ReadUvarint(),
 		IsResent: r.ReadBool(), Priority: r.ReadUvarint(), RelayCount: r.ReadUvarint(), Age: field.ReadDuration(r), Payload: r.ReadBytes(),
-		Deadline: readDeadline(r), Arrival: readArrival(r), SentAt: readOptionalInstant(r),
+		Deadline: readDeadline(r), Arrival: readArrival(r), SentAt: readOptionalInstant(r), Submission: readSubmission(r),
 	}
 }
 
@@ -162,19 +189,20 @@ type Forward struct {
 	Priority          uint64 // As in Proposal.
 	Deadline          Deadline
 	// ReadTime contains a wall time at which a read had begun (rule R4). The zero value is unknown. Wire version 8 ignores it.
-	ReadTime clock.Interval
+	ReadTime   clock.Interval
+	Submission Submission
 }
 
 // AppendTo implements Record.
 func (m Forward) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
 	buffer, offset := beginRecord(buffer, ForwardKind, rangeID, uint64(m.Origin), m.Sequence, uint64(m.Hop), field.EncodeDuration(m.Timeout), m.OldestPredecessor)
-	var scratch [3*binary.MaxVarintLen64 + maxDeadlineSize]byte
+	var scratch [3*binary.MaxVarintLen64 + maxDeadlineSize + maxSubmissionSize]byte
 	trailer := m.Deadline.appendTo(binary.AppendUvarint(scratch[:0], m.Priority))
-	if m.ReadTime != (clock.Interval{}) {
+	if m.ReadTime != (clock.Interval{}) || m.Submission != (Submission{}) {
 		if m.Deadline.ReferenceAt == 0 {
 			trailer = append(trailer, 0)
 		}
-		trailer = wire.AppendUvarints(trailer, uint64(m.ReadTime.Earliest), uint64(m.ReadTime.GetWidth()))
+		trailer = m.Submission.appendTo(wire.AppendUvarints(trailer, uint64(m.ReadTime.Earliest), uint64(m.ReadTime.GetWidth())))
 	}
 	return finishWithTrailer(buffer, offset, m.Payload, trailer)
 }
@@ -182,7 +210,7 @@ func (m Forward) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
 // ReadForward decodes the current record.
 func (d *Decoder) ReadForward() Forward {
 	r := &d.body
-	decoded := Forward{d.ReadRequestID(), field.ReadEnum(r, FromRemoteSite+1), field.ReadDuration(r), r.ReadUvarint(), r.ReadBytes(), 0, Deadline{}, clock.Interval{}}
+	decoded := Forward{d.ReadRequestID(), field.ReadEnum(r, FromRemoteSite+1), field.ReadDuration(r), r.ReadUvarint(), r.ReadBytes(), 0, Deadline{}, clock.Interval{}, Submission{}}
 	if r.HasMore() {
 		decoded.Priority, decoded.Deadline = r.ReadUvarint(), readDeadline(r)
 	}
@@ -190,6 +218,7 @@ func (d *Decoder) ReadForward() Forward {
 		decoded.ReadTime.Earliest = int64(r.ReadUvarint())
 		decoded.ReadTime.Latest = decoded.ReadTime.Earliest + int64(r.ReadUvarint())
 	}
+	decoded.Submission = readSubmission(r)
 	return decoded
 }
 

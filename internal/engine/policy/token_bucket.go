@@ -40,6 +40,9 @@ func (b *tokenBucket) chargeCost(cost Cost) (uncharged Cost) {
 	return cost - charge
 }
 
+// MaxUrgentCost is the most that an UrgentReserve grants at once.
+const MaxUrgentCost Cost = urgentRate
+
 // UrgentReserve limits the writes that pass a queue. The zero value is ready.
 type UrgentReserve struct{ bucket tokenBucket }
 

@@ -400,7 +400,7 @@ func (e *Engine) runTick() {
 	e.checkCopyIfDue()
 	e.publishChanges()
 	e.expireForwards()
-	e.pruneUncertainWrites()
+	e.pruneWriteHistory()
 	e.advanceWindows()
 	e.submitUpdates()
 	e.startCheckpointIfDue()

@@ -12,6 +12,7 @@ import (
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/engine/policy"
+	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
@@ -89,7 +90,7 @@ func getFirstProtectedTime(arrival message.Arrival) int64 {
 }
 
 // findProtectedExpiration returns the earliest expiration time up to until that p protects, or noProtectedExpiration. Until its records
-// are loaded, p protects any expiration time, unless it is a bulk write: those are always late, and would delay every other write.
+// are loaded, p protects any expiration time, unless it is in bulk mode: those writes are always late, and would delay every other write.
 func (v *voter) findProtectedExpiration(p *proposal, until int64) int64 {
 	first, expiresAt := getFirstProtectedTime(p.Arrival), int64(noProtectedExpiration)
 	switch {
@@ -100,7 +101,7 @@ func (v *voter) findProtectedExpiration(p *proposal, until int64) int64 {
 				expiresAt = min(expiresAt, record.ExpiresAt)
 			}
 		}
-	case !p.request.Priority.IsBulk():
+	case p.request.Priority != command.LowPriority:
 		expiresAt = first
 	}
 	return expiresAt
@@ -157,7 +158,11 @@ func (v *voter) prioritizeLateRenewals() {
 func (v *voter) sortProposalsByArrival() {
 	originTimes, overdueSlotTimes := map[rangelog.ProcessID]int64{}, map[topology.Slot]int64{}
 	for _, p := range v.proposals {
-		p.Arrival.Time = max(p.Arrival.Time, originTimes[p.Origin], overdueSlotTimes[p.request.Slot])
+		arrivalTime := max(p.Arrival.Time, originTimes[p.Origin], overdueSlotTimes[p.request.Slot])
+		if p.Submission.WaitTime != 0 {
+			p.Submission.WaitTime += time.Duration(arrivalTime-p.Arrival.Time) * time.Millisecond
+		}
+		p.Arrival.Time = arrivalTime
 		if originTimes[p.Origin] = p.Arrival.Time; v.replica.engine.hasDeadlinePassed(p.acceptDeadline) {
 			overdueSlotTimes[p.request.Slot] = p.Arrival.Time
 		}
@@ -188,12 +193,14 @@ func (v *voter) limitExpiryTime(until int64) int64 {
 func (v *voter) limitExpiryTimeByOwnWrites(until int64) int64 {
 	r := v.replica
 	protectExpiration := func(op *operation) {
-		if op.replica == r && op.done != nil && op.request.IsConditionalWrite() && !op.request.Priority.IsBulk() {
+		if op.replica == r && op.done != nil && op.request.IsConditionalWrite() && op.request.Priority != command.LowPriority {
 			until = min(until, getFirstProtectedTime(op.arrival)-1)
 		}
 	}
 	if r.windowCount > 0 {
-		for _, arrivals := range r.windowPeer.window.queue.GetArrivals(policy.OrdinaryClass) {
+		queue := &r.windowPeer.window.queue
+		ordinary, batches := queue.GetArrivals(policy.OrdinaryClass), queue.GetArrivals(policy.BulkClass)[0]
+		for _, arrivals := range append(ordinary[:], batches) {
 			for op := range arrivals.IterateWrites() {
 				if getFirstProtectedTime(op.arrival) > until {
 					break

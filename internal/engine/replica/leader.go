@@ -59,10 +59,12 @@ type proposedBatch struct {
 
 // leaderState is the node-level state of the leader role.
 type leaderState struct {
-	rangeCount     int
-	admission      policy.Admission[waitingWrite]
-	proposalBytes  int64 // Of queued proposals, and of proposed entries that are not released.
-	lastTransferAt clock.Instant
+	rangeCount    int
+	admission     policy.Admission[waitingWrite]
+	proposalBytes int64 // Of queued proposals, and of proposed entries that are not released.
+	// replacedExpirations has the expiration times of the expired records that were deleted or overwritten, for refuseLateRenewal.
+	replacedExpirations recentMap[rangelog.KeyHash, int64]
+	lastTransferAt      clock.Instant
 }
 
 func (v *voter) startLeading() {

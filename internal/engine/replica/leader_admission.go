@@ -33,6 +33,9 @@ func (v *voter) isDelayedByElection(p *proposal) bool {
 // ignored, which leaves its client uncertain, so its limit is higher.
 func (v *voter) reserveCapacity(p *proposal) bool {
 	e := v.replica.engine
+	if e.isPredecessorRefused(p.request) && !p.IsResent {
+		return false
+	}
 	p.isUrgent = p.request.IsUrgent && e.leadership.admission.Urgent.ReserveCostForOrigin(e.clock.now, policy.GetCost(len(p.Payload)), &e.getPeer(p.OriginNode).urgentDemand)
 	if p.isUrgent || v.isDelayedByElection(p) {
 		return true

@@ -111,6 +111,8 @@ func (v *voter) orderProposal(p *proposal) {
 	}
 	if decision == rangelog.RefusedRequest && !p.IsResent {
 		r.sendRefusal(p)
+	} else if decision == rangelog.RefusedRequest { // Its origin reports it as refused if a later request is appended.
+		r.engine.recordReply(p.request, replyLeaderOverloaded)
 	}
 	r.engine.releaseProposal(p)
 }
@@ -126,6 +128,9 @@ func (e *Engine) releaseProposal(p *proposal) {
 }
 
 func (r *replica) sendRefusal(p *proposal) {
+	if p.space.shortage.Node == 0 || p.space.shortage.IsTransient {
+		r.engine.recordReply(p.request, replyLeaderOverloaded)
+	}
 	outbox := r.engine.getOutbox(r.engine.getPeer(p.OriginNode), transport.RequestChannel)
 	*outbox = message.Refusal{RequestID: p.RequestID, Shortage: p.space.shortage}.AppendTo(*outbox, r.id)
 }
@@ -218,6 +223,7 @@ func (v *voter) processProposals() {
 		}
 		batch = append(batch, next)
 		e.recordProposedEntry(p, next)
+		e.recordReply(p.request, next.Reply)
 		e.countValueBytes(next.Writes)
 		offsets.AddRequest(getFlow(p.request).Class, p.offset)
 		e.leadership.admission.AdmitExpansion(e.clock.now, getFlow(p.request).Class, p.getExpansion(next), &offsets)
@@ -257,12 +263,14 @@ func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time
 	position := v.getNextPosition(batch)
 	now, when := v.applySeals(p, records, e.scheduleWrite(v.leader, p, lead))
 	outcome, when := e.evaluateScheduled(request, records, now, when, position.Index)
+	e.refuseLateRenewal(p, records, now, &outcome, &when)
 	e.refuseForeignKeys(request, &outcome, &when)
 	v.limitGrowth(request, records, &outcome, &when)
 	p.evaluationWork = decodingWork + outcome.Work + v.compressWrites(p, outcome.Writes, position.Index)
 	v.limitSpace(p, &outcome, &when)
 	if len(outcome.Writes) > 0 {
 		v.recordArrival(p)
+		e.recordReplacedExpirations(request, records, now)
 	}
 	v.leader.lastVisibleAt = max(v.leader.lastVisibleAt, when.VisibleAt)
 	return rangelog.DecodeEntry(position, v.encodeEntry(p, when, outcome))

@@ -44,6 +44,7 @@ func (e *Engine) hasCapacityForExpansion(p *proposal) bool {
 // A refusal is an entry too, because only the log can refuse every copy of a request.
 func (v *voter) buildEntry(p *proposal, batch []*rangelog.Entry, lead time.Duration) (_ *rangelog.Entry, work int, _ error) {
 	e := v.replica.engine
+	p.isRefused = p.isRefused || e.isPredecessorRefused(p.request)
 	if !p.isRefused && e.hasCapacityForExpansion(p) && v.hasCapacityForScripts(p) {
 		next, err := v.evaluateProposal(p, batch, lead)
 		if next == nil {

@@ -23,12 +23,23 @@ func (e *Engine) watchPeer(id topology.NodeID) *peer {
 // replies from taking the feed's bandwidth.
 const optionalForwardsPerTick = 24
 
-// chooseForwardTarget returns a holder in this site, or else the nearest healthy voter, or nil.
+// chooseForwardTarget returns a holder in this site, or else the nearest healthy voter, or nil. A write goes to a peer that has
+// just refused one only if there is no other, or if this node is isolated and so could reach no other.
 func (op *operation) chooseForwardTarget() *peer {
+	wasTried := func(p *peer) bool { return slices.Contains(op.triedPeers, p) }
+	if r := op.replica; op.needsEntry && r.engine.healthMonitor.isolatedSince == 0 && !r.engine.origin.forwardRefusals.isEmpty() {
+		if target := op.chooseTargetExcept(func(p *peer) bool { return wasTried(p) || r.hasRefusedRecently(p) }); target != nil {
+			return target
+		}
+	}
+	return op.chooseTargetExcept(wasTried)
+}
+
+func (op *operation) chooseTargetExcept(isExcluded func(*peer) bool) *peer {
 	e := op.replica.engine
-	isUsable := func(p *peer) bool { return p != e.self && p.isLive && !slices.Contains(op.triedPeers, p) }
+	isUsable := func(p *peer) bool { return p != e.self && p.isLive && !isExcluded(p) }
 	if op.hop == message.FromClient {
-		if p := op.chooseHolderInSite(); p != nil {
+		if p := op.chooseHolderInSite(isUsable); p != nil {
 			return p
 		}
 	}
@@ -94,6 +105,7 @@ func (op *operation) forward(target *peer) {
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, Hop: next,
 		Timeout: op.deadline.Sub(e.clock.now) - hopMargin, OldestPredecessor: op.getOldestPredecessor(), Payload: op.encodePayload(), Priority: op.encodeForwardPriority(),
 		Deadline: e.encodeDeadline(target, op.issueDeadline(op.getForwardLifetime(target)), op.timeoutStart), ReadTime: op.getForwardedReadTime(),
+		Submission: op.getForwardedSubmission(),
 	}.AppendTo(*outbox, r.id)
 }
 
@@ -131,7 +143,7 @@ func (e *Engine) receiveRequestRecords(from *peer, d *message.Decoder) {
 		case message.ProposalKind:
 			received := d.ReadProposal()
 			// A copy whose deadline is unknown counts as lost, and so is resent. The leader would refuse it as overdue, and let the origin's next write overtake it.
-			if request := e.decodeRequest(d, received.Payload, received.Priority); d.IsValid() && !e.isReferenceObsolete(received.Deadline) {
+			if request := e.decodeRequest(d, received.Payload, received.Priority, received.Submission); d.IsValid() && !e.isReferenceObsolete(received.Deadline) {
 				e.getReplica(d.Range).requireSenderEcho(from)
 				e.getReplica(d.Range).receiveProposal(&proposal{
 					Proposal: received, request: request, startedAt: e.clock.now.Add(-received.Age), receivedAt: e.clock.now, acceptDeadline: e.decodeDeadline(received.Deadline),
@@ -144,7 +156,7 @@ func (e *Engine) receiveRequestRecords(from *peer, d *message.Decoder) {
 			}
 		case message.ForwardKind:
 			forward := d.ReadForward()
-			if request := e.decodeRequest(d, forward.Payload, forward.Priority); d.IsValid() && forward.Hop != message.FromClient {
+			if request := e.decodeRequest(d, forward.Payload, forward.Priority, forward.Submission); d.IsValid() && forward.Hop != message.FromClient {
 				e.getReplica(d.Range).receiveForward(from, forward, request)
 			}
 		case message.ForwardReplyKind:
@@ -166,12 +178,13 @@ func (e *Engine) receiveRequestRecords(from *peer, d *message.Decoder) {
 }
 
 // decodeRequest rejects the current record unless payload is a request to its range.
-func (e *Engine) decodeRequest(d *message.Decoder, payload []byte, priority uint64) *command.Request {
+func (e *Engine) decodeRequest(d *message.Decoder, payload []byte, priority uint64, submission message.Submission) *command.Request {
 	request, err := command.DecodeWithUser(payload)
 	if err != nil || e.locateRequest(request) != d.Range {
 		d.RejectRecord()
 	} else {
 		decodePriority(priority, request)
+		request.Position = command.SequencePosition{ID: submission.SequenceID, Index: submission.SequenceIndex}
 		request.Scripts = &e.scripts.cache
 	}
 	return request
@@ -215,7 +228,7 @@ func (r *replica) receiveForward(from *peer, forward message.Forward, request *c
 	}
 	if from.hasReceivedPredecessor(forward.Origin, forward.Sequence, forward.OldestPredecessor) {
 		op := e.newOperation(request, forward.Hop, min(forward.Timeout, clientTimeout), sendReply)
-		op.sender = from
+		op.sender, op.waitTime = from, forward.Submission.WaitTime
 		op.setReadTime(forward.ReadTime)
 		if op.acceptDeadline = e.decodeDeadline(forward.Deadline); op.acceptDeadline != 0 {
 			if e.origin.receivedForwards == nil {
@@ -227,13 +240,17 @@ func (r *replica) receiveForward(from *peer, forward message.Forward, request *c
 		}
 		e.admitOperation(op)
 	} else {
-		sendReply(command.EncodeTryAgain("an earlier write may still be in progress from before the restart of another node"), message.Refused)
+		reply := command.EncodeTryAgain("an earlier write may still be in progress from before the restart of another node")
+		e.recordReply(request, reply)
+		sendReply(reply, message.Refused)
 	}
 }
 
 func (op *operation) receiveForwardReply(from *peer, result message.Outcome, reply []byte) {
 	e := op.replica.engine
-	op.endForward()
+	if op.endForward(); result != message.Refused {
+		op.recordForwardEffect()
+	}
 	node := e.cluster.GetNode(from.id)
 	isInSite := node != nil && node.Site == e.site
 	switch {
@@ -241,6 +258,8 @@ func (op *operation) receiveForwardReply(from *peer, result message.Outcome, rep
 		op.route()
 	case result == message.Uncertain:
 		op.abandonWrite(reply)
+	case result == message.Refused && op.needsEntry:
+		op.receiveWriteRefusal(from, reply)
 	case result == message.Refused:
 		op.finish(reply, result)
 	case isInSite:

@@ -36,6 +36,8 @@ type operation struct {
 
 	// arrival is arrivedAt in wall time, or for a read the time at which it needed an entry.
 	arrival message.Arrival
+	// waitTime precedes arrivedAt. See message.Submission.
+	waitTime time.Duration
 
 	// readTime is that of a forwarded read, or zero. By this node's clocks, it has certainly passed at readTimeEndsAt.
 	readTime       clock.Interval
@@ -62,6 +64,10 @@ type operation struct {
 	window      *writeWindow               // In which the write is counted.
 	ticket      *policy.Ticket[*operation] // Nil unless it has waited for that window.
 	isUrgent    bool                       // Cleared if it exceeds the reserved rate.
+	// isUnpipelined is set if the write follows no other, even if its size has lowered its priority.
+	isUnpipelined bool
+	// isLoadingRecords is set while checkQueuedRenewal does not know whether its key expires soon.
+	isLoadingRecords bool
 
 	// acceptDeadline bounds the deadlines of the write's copies, and is zero if they have none. copiesExpireAt is the
 	// running time of the latest.
@@ -77,6 +83,7 @@ type operation struct {
 	targetProcess    rangelog.ProcessID // Of forwardedTo at that time.
 	isInterrupted    bool               // A request connection with forwardedTo was replaced since then.
 	isQueuedRemotely bool               // forwardedTo has not admitted it yet.
+	refusal          []byte             // Of the last forward, while the write waits for another path.
 	triedPeers       []*peer
 }
 
@@ -100,6 +107,9 @@ type originState struct {
 	// receivedForwards has the writes in progress whose deadline their sender may renew.
 	receivedForwards map[rangelog.RequestID]*operation
 	uncertainWrites  map[rangelog.KeyHash]uncertainWrite
+	forwardRefusals  recentMap[forwardPath, forwardRefusal]
+	// refusedIndexes has the lowest Index that was refused, by the ID of a command.SequencePosition.
+	refusedIndexes recentMap[uint64, uint64]
 
 	payloadBuffer []byte // The reused array of encodePayload.
 }
@@ -141,11 +151,14 @@ func (e *Engine) newOperation(request *command.Request, source message.Hop, time
 		replica: e.getReplica(e.locateRequest(request)), request: request, hop: source,
 		arrivedAt: e.clock.now, done: done, needsEntry: !request.IsReadOnly, timeoutStart: e.getTimeoutStart(request),
 	}
-	op.arrival = op.replica.getCurrentArrival()
+	if op.arrival = op.replica.getCurrentArrival(); request.ArrivedAt != 0 {
+		op.waitTime = max(e.clock.now.Sub(request.ArrivedAt), 0)
+	}
 	if op.isUrgent = request.IsUrgent; source == message.FromClient { // The sender of a forward has decided.
 		op.isUrgent = e.isUrgentWrite(request)
-		op.lowerLargeWritePriority()
 	}
+	op.isUnpipelined = request.Priority == command.UnpipelinedPriority
+	op.lowerLargeWritePriority()
 	op.setDeadline(e.clock.now.Add(timeout))
 	return op
 }
@@ -198,6 +211,7 @@ func (op *operation) finish(reply []byte, result message.Outcome) {
 		op.done = nil
 		e.origin.operationBytes -= op.getMemorySize()
 		op.leaveWindow()
+		e.recordReply(op.request, reply)
 		if op.request.IsReadOnly {
 			if e.recordReadTime(op); e.hasForeignKey(op.request) { // It may have waited for the configuration.
 				reply, result = slices.Clone(replyKeyspaceChanged), message.Refused
@@ -220,6 +234,7 @@ func (op *operation) fail(reason string) {
 func (op *operation) abandonWrite(reply []byte) {
 	if op.uncertainReply == nil && op.done != nil {
 		op.uncertainReply = reply
+		op.recordForwardEffect()
 		op.recordUncertainWrite()
 		op.leaveWindow()
 	}

@@ -54,37 +54,52 @@ func getLowerPriority(first, second command.Priority) command.Priority {
 	return order[max(slices.Index(order, first), slices.Index(order, second))]
 }
 
-// encodeForwardPriority keeps a write behind the uncertain ones of its keys in the queues of the target.
+// encodeForwardPriority marks a write as pipelined if it must follow an uncertain one of its keys. The target then keeps it
+// behind all earlier forwards of its slot.
 func (op *operation) encodeForwardPriority() uint64 {
-	priority := op.request.Priority
-	for _, key := range op.request.Keys {
-		if earlier, isFound := op.replica.engine.findUncertainWrite(key); isFound && op.needsEntry {
-			priority, op.isUrgent = getLowerPriority(priority, earlier.priority), false
-		}
+	isUncertain := func(key []byte) bool { _, isFound := op.replica.engine.findUncertainWrite(key); return isFound }
+	switch {
+	case op.isUnpipelined && op.needsEntry && slices.ContainsFunc(op.request.Keys, isUncertain):
+		return op.encodePriority(command.PipelinedPriority)
+	case op.isUnpipelined: // The target lowers the priority of a large write itself.
+		return op.encodePriority(command.UnpipelinedPriority)
+	default:
+		return op.encodePriority(op.request.Priority)
 	}
-	return op.encodePriority(priority)
+}
+
+// mayOvertake reports whether op could pass earlier if it is sent to path. A forward's target of an earlier release lets it
+// pass a bulk write of a lower priority.
+func (op *operation) mayOvertake(earlier uncertainWrite, path *peer) bool {
+	e, priority := op.replica.engine, op.request.Priority
+	return earlier.path != path ||
+		path != e.self && !e.cluster.SupportsWriteSequences() && earlier.priority.IsBulk() && getLowerPriority(priority, earlier.priority) != priority
 }
 
 // getPinnedPath returns the node to which an uncertain write was forwarded, while it works and other paths are closed
 // to that write's keys, and otherwise nil.
 func (r *replica) getPinnedPath() *peer {
-	if p := r.uncertainPath; p != nil && p != r.engine.self && r.engine.clock.now <= r.uncertainUntil && p.isLive && p.health < impaired {
+	if p := r.uncertainPath; p != nil && p != r.engine.self && r.engine.clock.now <= r.uncertainUntil && p.isLive && p.health < impaired && !r.hasRefusedRecently(p) {
 		return p
 	}
 	return nil
 }
 
 // enterPath reports whether the operation may be sent to path, which is this node for a proposal. If it is a write
-// that could overtake an uncertain one there, or whose deadline has passed, it is refused.
+// that could overtake an uncertain one there, follows a refused one of its sequence, or has passed its deadline, it is refused.
 func (op *operation) enterPath(path *peer) bool {
 	e := op.replica.engine
 	if !op.request.IsReadOnly && (e.hasDeadlinePassed(op.acceptDeadline) || e.hasDeadlinePassed(op.request.Deadline)) {
 		op.finish(replyDeadlinePassed, message.Refused)
 		return false
 	}
+	if e.isPredecessorRefused(op.request) {
+		op.finish(replyPredecessorRefused, message.Refused)
+		return false
+	}
 	if len(e.origin.uncertainWrites) > 0 && !op.request.IsReadOnly {
 		for _, key := range op.request.Keys {
-			if earlier, isFound := e.findUncertainWrite(key); isFound && earlier.path != path {
+			if earlier, isFound := e.findUncertainWrite(key); isFound && op.mayOvertake(earlier, path) {
 				op.finish(command.EncodeTryAgain("an earlier write of the key may still be in progress at another node"), message.Refused)
 				return false
 			}
@@ -118,6 +133,10 @@ func (p *peer) hasReceivedPredecessor(process rangelog.ProcessID, sequence, olde
 	return p.firstForward.Sequence <= oldestPredecessor
 }
 
-func (e *Engine) pruneUncertainWrites() {
+// pruneWriteHistory drops what this node has recorded of writes that no later one can meet.
+func (e *Engine) pruneWriteHistory() {
+	e.origin.forwardRefusals.dropOldEntries(e.clock.now)
+	e.leadership.replacedExpirations.dropOldEntries(e.clock.now)
+	e.origin.refusedIndexes.dropOldEntries(e.clock.now)
 	maps.DeleteFunc(e.origin.uncertainWrites, func(_ rangelog.KeyHash, write uncertainWrite) bool { return e.getRunningTime() > write.until })
 }

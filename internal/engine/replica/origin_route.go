@@ -39,6 +39,10 @@ func (r *replica) canConfirmReads() bool {
 // routeWrite keeps the writes to a range in order: a write follows the path of those that are in progress, or is
 // held until they have ended.
 func (op *operation) routeWrite() {
+	if op.isOvertakenAfterRefusal() {
+		op.finish(op.refusal, message.Refused)
+		return
+	}
 	if op.hop == message.FromClient && !op.request.IsReadOnly && !op.applyClusterVersion() {
 		return
 	}
@@ -103,14 +107,15 @@ func (r *replica) isDrainingProposals() bool {
 }
 
 // isDrainingForwards reports whether new writes wait for the forwarded ones, to start here again or to avoid a
-// target that is silent, has restarted or is about to stop. If they followed them instead, a busy range would forward
+// target that is silent, has restarted, refuses or is about to stop. If they followed them instead, a busy range would forward
 // forever, and its writes would fail with the target.
 func (r *replica) isDrainingForwards() bool {
 	return len(r.forwardedWrites) > 0 && (!r.isForwardTargetUsable() || r.canOriginate() && r.forwardPeer != r.getPinnedPath())
 }
 
 func (r *replica) isForwardTargetUsable() bool {
-	return r.forwardPeer.isLive && r.forwardPeer.health != leaving && !r.engine.isIsolatedSameSitePeer(r.forwardPeer) && !r.forwardedWrites[0].mayBeLost()
+	return r.forwardPeer.isLive && r.forwardPeer.health != leaving && !r.engine.isIsolatedSameSitePeer(r.forwardPeer) &&
+		!r.forwardedWrites[0].mayBeLost() && !r.hasForwardTargetRefused()
 }
 
 // areForwardsStalled reports whether held has waited too long for them. Bulk writes are slow without a fault, and other bulk writes can wait.

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/leasekv/leasekv/internal/redis/command"
 )
@@ -15,7 +14,7 @@ var (
 
 // chooseHolderInSite returns the first holder that runs and reaches the voters. It returns an isolated holder only if
 // this node is isolated too, and could not forward to a voter instead.
-func (op *operation) chooseHolderInSite() (fallback *peer) {
+func (op *operation) chooseHolderInSite(isUsable func(*peer) bool) (fallback *peer) {
 	e := op.replica.engine
 	for _, id := range e.cluster.GetHolders(e.site, op.replica.id) {
 		wasWatched := e.getPeer(id).holderStream != nil
@@ -24,7 +23,7 @@ func (op *operation) chooseHolderInSite() (fallback *peer) {
 			p.lastReplyAt = e.clock.now // A connection within the site needs no time beyond the silence timeout.
 		}
 		switch {
-		case p == e.self || !p.isLive || p.health == leaving || slices.Contains(op.triedPeers, p):
+		case !isUsable(p) || p.health == leaving:
 		case p.health != isolated || !p.isResponsive():
 			return p
 		case fallback == nil && e.healthMonitor.isolatedSince != 0:
@@ -44,7 +43,7 @@ func (e *Engine) hasTargetFailed(p *peer) bool {
 	return e.hasFailed(p) || e.isIsolatedSameSitePeer(p) && e.clock.now.Sub(p.stableSince) >= e.timing.GetMaxRoundTrip()
 }
 
-// canBypassRefusal reports whether another node may answer a read that a holder in this site has refused with reply.
+// canBypassRefusal reports whether another node may answer a command that a peer has refused with reply.
 func (e *Engine) canBypassRefusal(reply []byte) bool {
 	return e.healthMonitor.isolatedSince == 0 && (bytes.Equal(reply, replyUnreachableMajority) || bytes.Equal(reply, replyNoCurrentCopy))
 }

@@ -20,8 +20,9 @@ type writeWindow struct {
 	unpipelinedCost policy.Cost // The part of usage that has command.UnpipelinedPriority.
 	queue           policy.FairQueue[*operation]
 	urgent          policy.UrgentReserve
-	renewals        policy.UrgentReserve      // For startQueuedRenewal, so that renewals cannot displace urgent writes.
-	streams         map[streamID]*writeStream // Those with a waiting write.
+	renewals        policy.UrgentReserve          // For startQueuedRenewal, so that renewals cannot displace urgent writes.
+	checkedRenewals policy.TicketList[*operation] // Those of checkQueuedRenewal, until their loads end or are slow.
+	streams         map[streamID]*writeStream     // Those with a waiting write.
 	proposalDelay   proposalDelay
 }
 
@@ -32,7 +33,7 @@ type streamID struct {
 	slot       topology.Slot
 }
 
-// writeStream has the waiting writes of one streamID.
+// writeStream has the waiting writes of one streamID, in their order of arrival. They start in that order whatever their classes.
 type writeStream struct {
 	tickets policy.TicketList[*operation]
 	cost    policy.Cost
@@ -78,6 +79,7 @@ func (op *operation) enterWindow() {
 	w := &r.windowPeer.window
 	if op.isUrgent = op.isUrgent && w.reserveUrgentWrite(op); op.isUrgent || !w.queue.HasWritesAhead(getFlow(op.request).Class) && w.hasCapacity(op) || w.hasUnpipelinedCapacity(op) {
 		op.reportImmediateAdmission()
+		w.startPredecessors(op)
 		w.startWrite(op)
 	} else if e := r.engine; e.origin.operationBytes-op.getMemorySize() > e.getWriteMemoryLimit(op.request.Priority, false) {
 		op.finish(replyLeaderOverloaded, message.Refused) // It had the memory of urgent writes, but not their rate.
@@ -87,20 +89,35 @@ func (op *operation) enterWindow() {
 	}
 }
 
-// reserveUrgentWrite reports whether the reserved rate covers op and the waiting writes that it must follow, and then starts those.
+// findStream returns the stream whose earlier writes op must follow, or nil.
+func (w *writeWindow) findStream(op *operation) *writeStream {
+	if len(w.streams) == 0 || op.isUnpipelined {
+		return nil
+	}
+	return w.streams[op.getStreamID()]
+}
+
+// startPredecessors precedes the start of op. The waiting writes that it must follow inherit its turn and its urgency.
+func (w *writeWindow) startPredecessors(op *operation) {
+	stream := w.findStream(op)
+	if stream == nil {
+		return
+	}
+	for first := stream.tickets.GetFirst(); first != nil && first.Write != op; first = stream.tickets.GetFirst() {
+		earlier := first.Write // Serving clears the ticket.
+		earlier.isUrgent = op.isUrgent
+		w.serveQueuedWrite(earlier)
+		w.startWrite(earlier)
+	}
+}
+
+// reserveUrgentWrite reports whether the reserved rate covers op and the waiting writes that it must follow.
 func (w *writeWindow) reserveUrgentWrite(op *operation) bool {
-	predecessors := w.streams[op.getStreamID()]
-	if predecessors == nil || op.request.Priority == command.UnpipelinedPriority {
-		predecessors = new(writeStream)
+	cost := op.getCost()
+	if stream := w.findStream(op); stream != nil {
+		cost += stream.cost
 	}
-	if !w.urgent.ReserveCost(op.replica.engine.clock.now, predecessors.cost+op.getCost()) {
-		return false
-	}
-	for first := predecessors.tickets.GetFirst(); first != nil; first = predecessors.tickets.GetFirst() {
-		first.Write.isUrgent = true
-		w.startQueuedWrite(first.Write)
-	}
-	return true
+	return w.urgent.ReserveCost(op.replica.engine.clock.now, cost)
 }
 
 func (w *writeWindow) queueWrite(op *operation) {
@@ -128,9 +145,14 @@ func (w *writeWindow) dequeueWrite(op *operation) {
 	op.request.ReportQueued(-1)
 }
 
-func (w *writeWindow) startQueuedWrite(op *operation) {
+func (w *writeWindow) serveQueuedWrite(op *operation) {
 	w.queue.ServeTicket(op.ticket)
 	w.dequeueWrite(op)
+}
+
+func (w *writeWindow) startQueuedWrite(op *operation) {
+	w.startPredecessors(op)
+	w.serveQueuedWrite(op)
 	w.startWrite(op)
 }
 
@@ -169,7 +191,8 @@ func (e *Engine) advanceWindows() {
 	e.origin.hasFreedWindowCapacity = false
 	var waiting []*writeWindow
 	for _, p := range e.peerList {
-		if w := &p.window; w.queue.GetTotalCost() > 0 {
+		w := &p.window
+		if w.startUncheckedRenewals(e); w.queue.GetTotalCost() > 0 {
 			w.queue.VisitOverdueWrites(e.clock.now, maxWindowDelay, w.refuseQueuedWrite)
 			waiting = append(waiting, w)
 		}

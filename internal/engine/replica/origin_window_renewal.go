@@ -5,6 +5,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/core/lease"
 	"github.com/leasekv/leasekv/internal/engine/policy"
+	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
@@ -13,32 +14,67 @@ import (
 
 // checkQueuedRenewal loads the records of a queued write that can renew a key, and ends its wait if one of them expires too soon.
 func (w *writeWindow) checkQueuedRenewal(op *operation) {
-	if !op.request.CanRenewKey() || op.request.Priority.IsBulk() {
+	if !op.request.CanRenewKey() || op.request.Priority == command.LowPriority {
 		return
 	}
-	first := getFirstProtectedTime(op.arrival)
-	last := first + (maxWindowDelay + op.replica.engine.timing.GetMaxRoundTrip()).Milliseconds()
+	e := op.replica.engine
+	first := getFirstProtectedTime(op.arrival) - op.waitTime.Milliseconds()
+	last := getFirstProtectedTime(op.arrival) + (maxWindowDelay + e.timing.GetMaxRoundTrip()).Milliseconds()
 	expiresSoon := func(record storage.Record) bool { return first <= record.ExpiresAt && record.ExpiresAt <= last }
+	if op.isLoadingRecords = true; w != &e.self.window { // A leader seals nothing that its own window protects.
+		w.checkedRenewals = append(w.checkedRenewals, op.ticket)
+	}
 	op.replica.startLoad(op.request.Keys, func(records []storage.Record, _ *lease.View) {
-		if op.ticket.IsWaiting() && slices.ContainsFunc(records, expiresSoon) {
-			w.startQueuedRenewal(op)
+		if op.isLoadingRecords = false; op.ticket.IsWaiting() && slices.ContainsFunc(records, expiresSoon) && !w.startQueuedRenewal(op) {
+			w.refuseQueuedWrite(op)
 		}
 	})
 }
 
-// startQueuedRenewal starts op after the waiting writes that it must follow, or refuses it if they exceed the reserved rate.
-func (w *writeWindow) startQueuedRenewal(op *operation) {
-	stream := w.streams[op.getStreamID()]
-	var cost policy.Cost
-	for write := range stream.tickets.IterateWrites() {
-		if cost += write.getCost(); write == op {
-			break
+// startUncheckedRenewals treats the writes whose loads are slow as renewals of keys that expire soon. Those beyond the reserved rate
+// keep waiting, since most keys do not expire soon: the leader refuses the ones that turn out to be late.
+func (w *writeWindow) startUncheckedRenewals(e *Engine) {
+	for first := w.checkedRenewals.GetFirst(); first != nil; first = w.checkedRenewals.GetFirst() {
+		op := first.Write
+		if op.isLoadingRecords && e.clock.now.Sub(op.arrivedAt) < e.timing.GetRenewalInterval() {
+			return
+		}
+		if w.checkedRenewals = w.checkedRenewals[1:]; op.isLoadingRecords {
+			w.startQueuedRenewal(op)
 		}
 	}
-	if !w.renewals.ReserveCost(op.replica.engine.clock.now, cost) {
-		w.refuseQueuedWrite(op)
+}
+
+// startQueuedRenewal starts op after the waiting writes that it must follow, and reports false if they exceed the reserved rate.
+// A renewal in a batch first gets the priority that it would have outside one.
+func (w *writeWindow) startQueuedRenewal(op *operation) (isStarted bool) {
+	e := op.replica.engine
+	isPromoted := op.request.Priority == command.BulkPriority && op.replica.canOriginate()
+	hasCapacity := isPromoted && !w.queue.HasWritesAhead(policy.OrdinaryClass) && w.usage.HasCapacity(e.clock.now, policy.OrdinaryClass) &&
+		e.hasUplinkCapacity(command.PipelinedPriority)
+	cost := w.getPredecessorCost(op)
+	if !hasCapacity {
+		cost += op.getCost()
 	}
-	for op.ticket.IsWaiting() {
-		w.startQueuedWrite(stream.tickets.GetFirst().Write)
+	if !w.renewals.ReserveCost(e.clock.now, cost) {
+		return false
 	}
+	if isPromoted {
+		op.request.Priority = command.PipelinedPriority
+	}
+	w.startQueuedWrite(op)
+	return true
+}
+
+// getPredecessorCost returns the cost of the waiting writes that op, which waits too, must follow.
+func (w *writeWindow) getPredecessorCost(op *operation) (cost policy.Cost) {
+	if stream := w.findStream(op); stream != nil {
+		for write := range stream.tickets.IterateWrites() {
+			if write == op || cost > policy.MaxUrgentCost {
+				break
+			}
+			cost += write.getCost()
+		}
+	}
+	return cost
 }

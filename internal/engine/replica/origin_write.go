@@ -56,7 +56,7 @@ func (r *replica) sendWrite(index int) {
 	op.isResent, op.sentAt = op.sentAt != 0 || r.writeTarget == nil, e.clock.now
 	p := proposal{startedAt: op.arrivedAt, timeoutStart: op.timeoutStart, acceptDeadline: op.issueDeadline(math.MaxInt64), Proposal: message.Proposal{
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, OriginNode: e.self.id,
-		AfterIndex: r.state.Log.GetLastIndex(), IsResent: op.isResent, Payload: op.encodePayload(), Arrival: op.arrival,
+		AfterIndex: r.state.Log.GetLastIndex(), IsResent: op.isResent, Payload: op.encodePayload(), Arrival: op.arrival, Submission: op.getSubmission(),
 	}}
 	p.Priority = op.encodePriority(op.request.Priority)
 	if index > 0 {

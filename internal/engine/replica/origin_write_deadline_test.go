@@ -63,7 +63,7 @@ func TestNewLeaderUsesTheDeadlineOfARenewedCopy(t *testing.T) {
 	require.Equal(t, []rangelog.RequestID{renewed, next}, leader.awaitAppendedRequests())
 }
 
-func TestWriteWithoutDeadlineCapsPrioritiesUntilAfterItsLatestReply(t *testing.T) {
+func TestWriteWithoutDeadlineOrdersForwardsUntilAfterItsLatestReply(t *testing.T) {
 	c := newTestCluster(t)
 	e := c.nodes[testVoterCount].engine
 	newWrite := func(priority command.Priority) *operation {
@@ -75,7 +75,14 @@ func TestWriteWithoutDeadlineCapsPrioritiesUntilAfterItsLatestReply(t *testing.T
 	abandoned.path = e.getPeer(1)
 	abandoned.recordUncertainWrite()
 	c.runFor(2*clientTimeout - time.Second)
-	require.EqualValues(t, command.BulkPriority, newWrite(command.UnpipelinedPriority).encodeForwardPriority())
+	require.EqualValues(t, command.PipelinedPriority, newWrite(command.UnpipelinedPriority).encodeForwardPriority())
+	earlier, _ := e.findUncertainWrite(abandoned.request.Keys[0])
+	require.False(t, newWrite(command.PipelinedPriority).mayOvertake(earlier, abandoned.path))
+	cluster := e.cluster
+	e.cluster = cluster.WithClusterVersion(topology.ClusterVersion9)
+	require.True(t, newWrite(command.PipelinedPriority).mayOvertake(earlier, abandoned.path))
+	require.False(t, newWrite(command.BulkPriority).mayOvertake(earlier, abandoned.path))
+	e.cluster = cluster
 	c.runFor(2 * time.Second)
 	require.EqualValues(t, command.UnpipelinedPriority, newWrite(command.UnpipelinedPriority).encodeForwardPriority())
 }

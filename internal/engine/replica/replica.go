@@ -70,11 +70,13 @@ type replica struct {
 	clockBoundReads []*operation               // Reads that wait likewise, because the clock is behind their bound.
 	forwardedWrites []*operation               // Sent to forwardPeer, from the oldest that is unanswered on.
 	forwardPeer     *peer
-	uncertainPath   *peer // Of the last uncertain write.
-	uncertainUntil  clock.Instant
-	windowCount     int // Writes that wait in the window of windowPeer.
-	windowPeer      *peer
-	wakeAt          clock.Instant
+	// lastEffectiveForward is the highest sequence of a forwarded write that has taken effect, or may have.
+	lastEffectiveForward uint64
+	uncertainPath        *peer // Of the last uncertain write.
+	uncertainUntil       clock.Instant
+	windowCount          int // Writes that wait in the window of windowPeer.
+	windowPeer           *peer
+	wakeAt               clock.Instant
 
 	// The voter role.
 	voter                *voter

@@ -23,7 +23,7 @@ type Backend interface {
 	GetClockWait(slot topology.Slot, keys [][]byte) (delay time.Duration, isBrief bool)
 	// Submit executes request, which it retains, and calls done exactly once, within 4 s and its ExtraTimeout, with the encoded reply,
 	// which may be an error. done must not block or call the Backend. Writes to one slot that one goroutine submits
-	// take effect in that order. isLocal reports that a read was answered inside this site.
+	// take effect in that order. See command.SequencePosition for those after a refused one. isLocal reports that a read was answered inside this site.
 	Submit(request *command.Request, done func(reply []byte, isLocal bool))
 	// ReadElapsedTime returns a lower bound of the clock of Request.Deadline. It does not block, so done may call it.
 	ReadElapsedTime() clock.Instant

@@ -99,13 +99,26 @@ func (p *pipeline) getPriority(slot topology.Slot) command.Priority {
 	switch {
 	case p.isBulkMode:
 		return command.LowPriority
-	case p.isSendingBatches() || p.bulkRequestCounts[slot] > 0:
+	case p.isSendingBatches() || p.order.sequences[slot] != nil: // A sequence needs every later write of its slot.
 		return command.BulkPriority
-	case p.submittedCount == 0:
-		return command.UnpipelinedPriority
 	default:
-		return command.PipelinedPriority
+		return p.getOrdinaryPriority()
 	}
+}
+
+func (p *pipeline) getOrdinaryPriority() command.Priority {
+	if p.submittedCount == 0 {
+		return command.UnpipelinedPriority
+	}
+	return command.PipelinedPriority
+}
+
+// getSubmissionPriority keeps the class that a write had when it started.
+func (p *pipeline) getSubmissionPriority(t *task) command.Priority {
+	if t.writeSequence == nil && (t.isWrite || t.isLogged) {
+		return p.getOrdinaryPriority()
+	}
+	return p.getPriority(t.requests[0].Slot)
 }
 
 // batchDetector distinguishes a client that sends prepared batches from one that multiplexes many callers, whose

@@ -114,13 +114,14 @@ func TestRefusedWriteOfABatchIsSubmittedAgainUnlessOvertaken(t *testing.T) {
 	site := startSite(t, Options{AnswerTimeout: testTimeout})
 	site.holdRequests()
 	client, largeWrite := site.dialServer(t, 0), "SET filler "+strings.Repeat("v", minBatchSize/2)
-	client.sendCommands(largeWrite, largeWrite, "SET a 1", "SET a 2", "SET b 1", "GET a")
-	writes := site.takeRequests(t, 5)
+	client.sendCommands(largeWrite, largeWrite, "SET a 0", "SET a 1", "SET a 2", "SET b 1", "GET a")
+	writes := site.takeRequests(t, 6)
 	writes[2].done(command.EncodeTryAgain("test"), false)
-	writes[3].done(command.EncodeTryAgain("test"), false)
-	writes[4].done(command.EncodeUncertain("test"), false)
+	site.completeRequests(writes[3])
+	writes[4].done(command.EncodeTryAgain("test"), false)
+	writes[5].done(command.EncodeUncertain("test"), false)
 	site.completeRequests(append(writes[:2], site.takeRequests(t, 1)...)...)
-	client.expectReplies("+OK", "+OK", "-TRYAGAIN test; "+bulkModeRemedy, "+OK", "-UNCERTAIN test", "2")
+	client.expectReplies("+OK", "+OK", "-TRYAGAIN test; "+bulkModeRemedy, "+OK", "+OK", "-UNCERTAIN test", "2")
 }
 
 func TestAlternatingWritesAndReadsAreAllInFlight(t *testing.T) {

@@ -34,7 +34,7 @@ func (p *pipeline) extendBatch(request *command.Request, added *part) bool {
 	previousCount := len(t.usages)
 	o.addKeys(t, request)
 	for _, usage := range t.usages[previousCount:] {
-		usage.startWrite(t)
+		usage.startedWriteCount++
 	}
 	return true
 }
@@ -56,14 +56,15 @@ func (p *pipeline) submitBatchUnlocked() {
 	}
 }
 
-// splitRejectedTask queues the requests of t again, after their transaction had no effect. Each that shares no key with another
-// becomes a task, so that those run concurrently. The others stay in one task, and are submitted in smaller transactions.
+// splitRejectedTask queues the requests of t again in their order, after their transaction had no effect. Each becomes a task, so that
+// they run concurrently. If two share a key, that would take a write latency for each, so t is split into halves instead.
 func (o *keyOrder) splitRejectedTask(t *task) {
-	requestCounts := make(map[string]int, len(t.keys))
+	keyCount, chunkLength := 0, 1
 	for _, request := range t.requests {
-		for _, key := range request.Keys {
-			requestCounts[string(key)]++
-		}
+		keyCount += len(request.Keys)
+	}
+	if keyCount > len(t.keys) {
+		chunkLength = (len(t.requests) + 1) / 2
 	}
 	laterTasks := make(map[*keyUsage]*task)
 	for _, usage := range t.usages {
@@ -72,28 +73,18 @@ func (o *keyOrder) splitRejectedTask(t *task) {
 		}
 	}
 	var tasks []*task
-	var dependent *task
 	for index, request := range t.requests {
-		target, sharesKey := dependent, slices.ContainsFunc(request.Keys, func(key []byte) bool { return requestCounts[string(key)] > 1 })
-		if !sharesKey || target == nil {
-			target = &task{sequence: t.sequence, isWrite: true, isExclusive: true}
-			tasks = append(tasks, target)
+		if index%chunkLength == 0 {
+			tasks = append(tasks, &task{
+				sequence: t.sequence, isWrite: true, isExclusive: true, writeSequence: t.writeSequence, writeIndex: t.writeIndex, refusal: t.refusal,
+			})
 		}
-		if sharesKey {
-			dependent = target
-		}
-		target.appendRequest(request, t.parts[index])
-		o.addKeys(target, request)
-	}
-	if dependent != nil {
-		dependent.maxBatchCount = t.getBatchCount() / 2
+		tasks[len(tasks)-1].appendRequest(request, t.parts[index])
+		o.addKeys(tasks[len(tasks)-1], request)
 	}
 	for usage, later := range laterTasks {
 		usage.lastAdded = later
 	}
 	o.removeTask(t)
-	for _, next := range slices.Backward(tasks) {
-		queue := o.reserveQueue(next)
-		queue.tasks = slices.Insert(queue.tasks, 0, next)
-	}
+	o.requeueTasks(tasks...)
 }

@@ -84,8 +84,8 @@ func TestRejectedTransactionKeepsOrderOfRepeatedKey(t *testing.T) {
 	client := site.dialInBulkMode(t)
 	site.completeRequests(site.sendBehindHeldWrite(t, client, "INCR {a}n", "INCR {a}n", "SET {a}1 1", "INCR {a}n", "GET {a}n", "DEL {a}2"))
 	site.refuseRequests(t, 1, []byte("-OOM test\r\n"))
-	site.requireKeyCounts(t, 1, 1, 1)
-	site.requireKeyCounts(t, 1)
+	site.requireKeyCounts(t, 2)
+	site.requireKeyCounts(t, 2)
 	client.expectReplies(":1", ":2", "+OK", ":3", "3", ":0")
 }
 

@@ -1,7 +1,6 @@
 package resp
 
 import (
-	"bytes"
 	"fmt"
 	"time"
 
@@ -88,8 +87,8 @@ func (c *connection) isBulkMode() bool {
 	return c.priority == LowClientPriority || c.priority == "" && c.user.HasAttribute(security.AttributeBulk)
 }
 
-// updateBulkMode precedes each submission. A change waits for the requests in progress, because writes of different
-// priorities keep no order.
+// updateBulkMode precedes each submission. A change waits for the requests in progress, because the tasks of the two
+// modes share their keys by different rules.
 func (c *connection) updateBulkMode() {
 	if p, isBulkMode := &c.pipeline, c.isBulkMode(); isBulkMode != p.isBulkMode {
 		p.waitUntil(func() bool { return len(p.order.usages) == 0 })
@@ -112,46 +111,4 @@ func (t *task) addBulkRequest(request *command.Request, added *part) bool {
 func (t *task) appendRequest(request *command.Request, added *part) {
 	added.task, added.requestIndex = t, len(t.requests)
 	t.requests, t.parts, t.size = append(t.requests, request), append(t.parts, added), t.size+request.GetSize()
-}
-
-// handleWriteReply answers the submitted requests of t, or queues them again if they had no effect and have time left.
-func (p *pipeline) handleWriteReply(t *task, priority command.Priority, reply []byte) {
-	switch outcome, batchCount := protocol.ClassifyReply(reply), t.getBatchCount(); {
-	case outcome == protocol.Overloaded && priority.IsBulk() && p.canResubmit(t) && p.order.requeueWrite(t):
-		p.delayTask(t)
-	case outcome == protocol.Overloaded && priority == command.BulkPriority:
-		p.answerTask(t, fmt.Appendf(nil, "%s; %s\r\n", bytes.TrimSpace(reply), bulkModeRemedy), false)
-	case (outcome == protocol.Rejected || outcome == protocol.OutOfMemory) && batchCount > 1: // A part of the transaction may be within the limit.
-		p.order.splitRejectedTask(t)
-		p.reportProgress()
-	case batchCount < len(t.requests):
-		p.answerParts(t.parts[:batchCount], batchCount > 1, reply, false)
-		t.requests, t.parts = t.requests[batchCount:], t.parts[batchCount:]
-		for index, remaining := range t.parts {
-			remaining.requestIndex = index
-		}
-		p.order.requeueWrite(t)
-		p.reportProgress()
-	default:
-		p.answerTask(t, reply, false)
-	}
-}
-
-// canResubmit is false if a write that waits for admission again would probably end as UNCERTAIN.
-func (p *pipeline) canResubmit(t *task) bool {
-	deadline, minRemainingTime := t.getDeadline(), p.server.options.AnswerTimeout/2
-	return deadline.canStartWrite() && time.Until(deadline.answerAt) > minRemainingTime &&
-		p.server.backend.ReadElapsedTime().Add(minRemainingTime) < deadline.clientDeadline && !p.isInputStopped.Load()
-}
-
-// delayTask keeps a queued task from starting for retryDelay.
-func (p *pipeline) delayTask(t *task) {
-	t.isDelayed = true
-	p.delayedWriteCount++
-	time.AfterFunc(retryDelay, func() {
-		p.applyChange(func() {
-			t.isDelayed, p.delayedWriteCount = false, p.delayedWriteCount-1
-			p.order.markChanged(t.requests[0].Slot)
-		})
-	})
 }

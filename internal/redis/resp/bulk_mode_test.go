@@ -63,9 +63,11 @@ func TestBulkModeRunsRepeatedKeysInOrderDespiteRefusals(t *testing.T) {
 			site := startSite(t, Options{AnswerTimeout: testTimeout, MaxPipelineDepth: 200})
 			site.holdRequests()
 			go func() {
+				isRefused := map[uint64]bool{} // By sequence.
 				for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
 					site.answerHeldRequests(func(s submission) {
-						if !s.request.IsReadOnly && random.IntN(3) == 0 {
+						if id := s.request.Position.ID; !s.request.IsReadOnly && (isRefused[id] || random.IntN(3) == 0) {
+							isRefused[id] = true
 							s.done(command.EncodeTryAgain("overloaded"), false)
 						} else {
 							site.completeRequests(s)

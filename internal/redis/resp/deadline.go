@@ -54,6 +54,8 @@ type commandDeadline struct {
 	startBy time.Time
 	// acceptBy is the Request.Deadline of a write, and precedes answerAt. clientDeadline is that of the client, or clock.Never.
 	acceptBy, clientDeadline clock.Instant
+	// arrivedAt is the Request.ArrivedAt of a write.
+	arrivedAt clock.Instant
 	// sampledAt is the earliest reading of the clock that acceptBy depends on.
 	sampledAt clock.Instant
 }
@@ -96,6 +98,7 @@ func (c *connection) computeDeadline(isWrite bool) commandDeadline {
 	}
 	now := c.server.backend.ReadElapsedTime() // A pause before the next reading makes the deadline earlier.
 	d.acceptBy = min(max(now.Add(time.Until(d.answerAt)-deadlineMargin), 1), d.clientDeadline)
+	d.arrivedAt = max(now.Add(-time.Since(startedAt)), 1)
 	d.sampledAt = cmp.Or(clock.Instant(c.pipeline.firstDeadlineSample.Load()), now)
 	return d
 }

@@ -11,11 +11,8 @@ import (
 type keyUsage struct {
 	taskCount, startedWriteCount int
 	hasStartedRead               bool
-	// lastAdded and lastStarted may have finished.
-	lastAdded, lastStarted *task
+	lastAdded                    *task // It may have finished.
 }
-
-func (u *keyUsage) startWrite(t *task) { u.startedWriteCount, u.lastStarted = u.startedWriteCount+1, t }
 
 // slotQueue holds the tasks of one slot that wait. They start in order.
 type slotQueue struct {
@@ -33,8 +30,8 @@ type slotQueue struct {
 // A read between two writes would make the second wait for the reply to the first. It becomes a logged read, which
 // is a write of all its keys.
 //
-// A refused write cannot be submitted again once a later write of its key has started. In bulk mode every task is
-// therefore exclusive: it runs alone on its keys. The commands that wait behind it share one task, as a transaction.
+// In bulk mode every task is exclusive: it runs alone on its keys. The commands that wait behind it share one task, as a
+// transaction. See writeSequence for the order of writes that are submitted again.
 type keyOrder struct {
 	usages map[string]*keyUsage
 	queues map[topology.Slot]*slotQueue
@@ -43,6 +40,10 @@ type keyOrder struct {
 	lastSequence  uint64
 	// lastExclusiveQueue is the queue that the last exclusive task had to enter, or nil.
 	lastExclusiveQueue *slotQueue
+	sequences          map[topology.Slot]*writeSequence
+	// refusesSuccessors is set if the Backend refuses the rest of a sequence with one of its writes. Otherwise an exclusive write
+	// runs alone in its slot, since it could not be submitted again once it is overtaken.
+	refusesSuccessors bool
 }
 
 // maxExclusiveQueueLength bounds the exclusive tasks that wait in one slot, because each takes a write latency.
@@ -67,7 +68,7 @@ func (o *keyOrder) addRequest(request *command.Request, added *part, isExclusive
 		isWrite: !request.IsReadOnly, isExclusive: isExclusive, size: request.GetSize(),
 	}
 	queue := o.queues[request.Slot]
-	added.task, isStarted = t, !t.isWrite || queue == nil || queue.writeCount == 0
+	added.task, isStarted = t, (!t.isWrite || queue == nil || queue.writeCount == 0) && !o.awaitsSequence(t)
 	for _, key := range request.Keys {
 		usage := o.addUsage(t, key)
 		isStarted = isStarted && (usage.taskCount == 1 || t.isWrite && !isExclusive && usage.taskCount == usage.startedWriteCount+1)
@@ -102,7 +103,8 @@ func (o *keyOrder) joinWaitingTask(request *command.Request, added *part) *task 
 	if queue == nil || len(queue.tasks) == 0 || request.IsReadOnly && !slices.ContainsFunc(request.Keys, o.hasKey) {
 		return nil
 	}
-	if last := queue.tasks[len(queue.tasks)-1]; last.addBulkRequest(request, added) {
+	// Later tasks of its sequence may yet be queued behind a refused one.
+	if last := queue.tasks[len(queue.tasks)-1]; last.writeSequence == nil && last.addBulkRequest(request, added) {
 		return last
 	}
 	return nil
@@ -166,7 +168,7 @@ func (t *task) setStarted(isStarted bool) {
 		case !t.isWrite && !t.isLogged:
 			usage.hasStartedRead = isStarted
 		case isStarted:
-			usage.startWrite(t)
+			usage.startedWriteCount++
 		default:
 			usage.startedWriteCount--
 		}
@@ -179,7 +181,7 @@ func (o *keyOrder) drainQueues(startTask func(*task)) {
 		queues := o.changedQueues
 		o.changedQueues = nil
 		for _, queue := range queues {
-			for t := queue.takeFirstTask(); t != nil; t = queue.takeFirstTask() {
+			for t := o.takeFirstTask(queue); t != nil; t = o.takeFirstTask(queue) {
 				if startTask(t); t.isWrite {
 					queue.writeCount--
 				}
@@ -195,30 +197,19 @@ func (o *keyOrder) drainQueues(startTask func(*task)) {
 }
 
 // takeFirstTask returns nil unless that task may start.
-func (q *slotQueue) takeFirstTask() *task {
+func (o *keyOrder) takeFirstTask(q *slotQueue) *task {
 	if len(q.tasks) == 0 {
 		return nil
 	}
 	first := q.tasks[0]
 	followsWrite := slices.ContainsFunc(first.usages, func(usage *keyUsage) bool { return usage.startedWriteCount > 0 })
-	if first.isDelayed || followsWrite && (first.isExclusive || q.writeCount == 0) ||
+	if first.isDelayed || o.awaitsSequence(first) || followsWrite && (first.isExclusive || q.writeCount == 0) ||
 		slices.ContainsFunc(first.usages, func(usage *keyUsage) bool { return usage.hasStartedRead }) {
 		return nil
 	}
 	first.isLogged = followsWrite && !first.isWrite
 	q.tasks[0], q.tasks = nil, q.tasks[1:]
 	return first
-}
-
-// requeueWrite makes a write that had no effect wait again, unless a later write of one of its keys has started.
-func (o *keyOrder) requeueWrite(t *task) (isQueued bool) {
-	if slices.ContainsFunc(t.usages, func(usage *keyUsage) bool { return usage.lastStarted != t }) {
-		return false
-	}
-	t.setStarted(false)
-	queue := o.reserveQueue(t)
-	queue.tasks = slices.Insert(queue.tasks, 0, t)
-	return true
 }
 
 // removeTask records that t, which is in no queue, has finished.

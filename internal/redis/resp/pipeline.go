@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
@@ -76,8 +75,6 @@ type pipeline struct {
 	memoryTimer                *time.Timer
 	batches                    batchDetector
 	hasClientDeadline          bool // At the last request.
-	// bulkRequestCounts has the submitted requests of BulkPriority, which later writes to their slots must not overtake.
-	bulkRequestCounts map[topology.Slot]int
 	// isBulkMode changes only while no request is unfinished, and only in the connection's goroutine.
 	isBulkMode bool
 
@@ -145,9 +142,10 @@ func (p *pipeline) enqueueRequests(pending *pendingReply, requests []*command.Re
 	if isLate {
 		p.socket.arrivals.RecordExpiry()
 	}
+	refusesSuccessors := p.isBulkMode && p.server.backend.GetCluster().SupportsWriteSequences()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if mayResend {
+	if p.order.refusesSuccessors = refusesSuccessors; mayResend {
 		p.resends.addReply(pending, !requests[0].IsReadOnly)
 	}
 	p.hasClientDeadline = p.clientDeadline != 0
@@ -170,7 +168,10 @@ func (p *pipeline) enqueueRequests(pending *pendingReply, requests []*command.Re
 	for index := 0; index < len(requests) && pending.unfinishedCount > 0; index++ {
 		request, added := requests[index], &pending.parts[index]
 		p.chargeMemory(pending, request.GetSize())
-		if p.order.addRequest(request, added, p.isBulkMode) && (len(requests) > 1 || !p.openBatch(added.task)) {
+		if !p.order.addRequest(request, added, p.isBulkMode) {
+			continue
+		}
+		if p.joinSequence(added.task); len(requests) > 1 || !p.openBatch(added.task) {
 			p.mutex.Unlock()
 			if len(requests) > 1 {
 				p.startTask(added.task) // Most slots of a split read can be read locally.
@@ -227,7 +228,7 @@ func (p *pipeline) reportProgress() {
 		p.isFlushing = true
 		go p.flushReplies()
 	case p.head == nil && len(p.order.usages) == 0:
-		p.tail, p.order.usages, p.bulkRequestCounts = nil, nil, nil
+		p.tail, p.order.usages, p.order.sequences = nil, nil, nil
 		p.isBusy.Store(false)
 	}
 	p.progress.Signal()

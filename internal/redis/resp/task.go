@@ -1,11 +1,9 @@
 package resp
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/storage"
@@ -52,8 +50,11 @@ type task struct {
 	// isExclusive marks a task of bulk mode, which runs alone on its keys. size is that of its requests.
 	isExclusive bool
 	size        int
-	// maxBatchCount, unless it is zero, limits the requests of one submission.
-	maxBatchCount int
+	// writeSequence and writeIndex are those of the last start, if that had a bulk priority. refusal is the reply of a task that
+	// was queued again, in case it is overtaken.
+	writeSequence *writeSequence
+	writeIndex    uint64
+	refusal       []byte
 	// queuedTime is the wait in keyOrder.
 	queuedTime time.Duration
 }
@@ -72,11 +73,6 @@ func (t *task) addRead(request *command.Request, added *part) bool {
 	return true
 }
 
-// getBatchCount returns how many of the first requests are submitted together.
-func (t *task) getBatchCount() int {
-	return min(len(t.requests), cmp.Or(t.maxBatchCount, len(t.requests)))
-}
-
 // getDeadline returns the earliest deadline of a task with a write, and the latest of one with only reads.
 func (t *task) getDeadline() commandDeadline {
 	if !t.isWrite {
@@ -86,8 +82,8 @@ func (t *task) getDeadline() commandDeadline {
 }
 
 func (t *task) buildRequest() (request *command.Request, err error) {
-	if request = t.requests[0]; t.getBatchCount() > 1 {
-		request, err = command.CombineRequests(t.requests[:t.getBatchCount()])
+	if request = t.requests[0]; len(t.requests) > 1 {
+		request, err = command.CombineRequests(t.requests)
 	}
 	if err == nil && t.isLogged {
 		return command.NewLoggedRead(request)
@@ -97,13 +93,18 @@ func (t *task) buildRequest() (request *command.Request, err error) {
 
 func (p *pipeline) submitTask(t *task, request *command.Request) {
 	p.mutex.Lock()
-	if request.QueueObserver == nil { // A request is immutable once submitted.
-		request.Priority, request.QueueObserver = p.getPriority(request.Slot), p
-		if request.Priority == command.LowPriority {
-			request.ExtraTimeout = bulkExtraTimeout
-		}
-		if !request.IsReadOnly {
-			request.Deadline = p.server.getAcceptDeadline(t.getDeadline())
+	if request.QueueObserver != nil { // A request is immutable once submitted.
+		request = new(*request)
+	}
+	if request.Priority, request.QueueObserver = p.getSubmissionPriority(t), p; request.Priority == command.LowPriority {
+		request.ExtraTimeout = bulkExtraTimeout
+	}
+	if !request.IsReadOnly {
+		request.Deadline = p.server.getAcceptDeadline(t.getDeadline())
+	}
+	if t.isWrite {
+		if request.ArrivedAt, request.Position = t.getDeadline().arrivedAt, (command.SequencePosition{}); t.writeSequence != nil {
+			request.Position = command.SequencePosition{ID: t.writeSequence.id, Index: t.writeIndex}
 		}
 	}
 	if request.IsReadOnly {
@@ -116,24 +117,22 @@ func (p *pipeline) submitTask(t *task, request *command.Request) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.countSubmission(request, -1)
-		if reply = request.ConvertReply(reply); !t.isWrite {
-			p.answerTask(t, reply, isLocal)
-		} else {
-			p.handleWriteReply(t, request.Priority, reply)
-		}
+		p.handleReply(t, request.ConvertReply(reply), isLocal)
 	})
+}
+
+// handleReply ends the start of t.
+func (p *pipeline) handleReply(t *task, reply []byte, isLocal bool) {
+	if p.order.leaveSequence(t, reply); t.isWrite {
+		p.handleWriteReply(t, reply)
+	} else {
+		p.answerTask(t, reply, isLocal)
+	}
 }
 
 func (p *pipeline) countSubmission(request *command.Request, delta int) {
 	if p.submittedCount += delta; request.IsReadOnly {
 		p.waitingReads.addSize(delta)
-	} else if request.Priority == command.BulkPriority {
-		if p.bulkRequestCounts == nil {
-			p.bulkRequestCounts = make(map[topology.Slot]int)
-		}
-		if p.bulkRequestCounts[request.Slot] += delta; p.bulkRequestCounts[request.Slot] == 0 {
-			delete(p.bulkRequestCounts, request.Slot)
-		}
 	}
 }
 
@@ -141,9 +140,6 @@ func (p *pipeline) countSubmission(request *command.Request, delta int) {
 func (p *pipeline) startTask(t *task) {
 	request, err := t.buildRequest()
 	switch {
-	case err != nil && t.isWrite:
-		p.applyChange(func() { p.handleWriteReply(t, command.LowPriority, command.AppendError(nil, err)) })
-		return
 	case err != nil:
 		p.finishTask(t, command.AppendError(nil, err), false)
 		return
@@ -167,11 +163,16 @@ func (p *pipeline) startQueuedTask(t *task) {
 		p.answerTask(t, replyTimeout, false)
 		return
 	}
+	if t.isOvertaken() {
+		p.answerTask(t, t.refusal, false)
+		return
+	}
 	if t.isWrite && !t.getDeadline().canStartWrite() {
 		p.answerTask(t, EncodeLateWrite(p.isBulkMode), false)
 		return
 	}
 	t.setStarted(true)
+	p.joinSequence(t)
 	t.queuedTime = time.Since(t.parts[0].pending.receivedAt)
 	p.mutex.Unlock()
 	defer p.mutex.Lock()
@@ -181,7 +182,7 @@ func (p *pipeline) startQueuedTask(t *task) {
 func (p *pipeline) finishTask(t *task, reply []byte, isLocal bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.answerTask(t, reply, isLocal)
+	p.handleReply(t, reply, isLocal)
 }
 
 func (p *pipeline) answerTask(t *task, reply []byte, isLocal bool) {

@@ -42,6 +42,31 @@ var renewalScenarios = []scenario{
 			s.failf("wrong-reply", "the reply to a renewal behind 400 writes of its connection is %q after 100 ms, expected TRYAGAIN", *reply)
 		}
 	}},
+	{"renewal-passes-window-while-its-disk-stalls", 3, 1, useDistantVoters, func(s *simulation) {
+		s.submitBurstBeforeDeadline(4, 1450*time.Millisecond)
+		s.runFor(50 * time.Millisecond)
+		s.getNode(4).diskStalledUntil[replica.ReadQueue] = s.now + time.Second
+		s.requireRawReplies([]*string{s.submitLine(4, command.UnpipelinedPriority, "PEXPIRE lock 60000")}, ":1\r\n")
+	}},
+	{"renewal-that-waits-for-its-disk-is-refused", 3, 1, useDistantVoters, func(s *simulation) {
+		// The writes before it exceed the reserved rate, so it stays in the window.
+		s.fillWindowBeforeDeadline(4)
+		s.getNode(4).diskStalledUntil[replica.ReadQueue] = s.now + 2*time.Second
+		s.submitCommands(s.getNode(4), command.PipelinedPriority, 300, "SET {lock}:%d "+strings.Repeat("x", 2000))
+		s.requireRawReplies([]*string{s.submitLine(4, command.PipelinedPriority, "PEXPIRE lock 60000")}, string(command.ReplyLateRenewal))
+	}},
+	{"renewal-in-batch-passes-window", 3, 1, useDistantVoters, func(s *simulation) { s.runRenewalInBatch(4) }},
+	{"seal-waits-for-renewal-in-own-batch", 3, 0, useDistantVoters, func(s *simulation) { s.runRenewalInBatch(1) }},
+	{"renewal-of-sealed-key-is-refused", 3, 1, useDistantVoters, func(s *simulation) { s.runRenewalAfterWait(4, 1100*time.Millisecond) }},
+	{"renewal-of-deleted-key-is-refused", 3, 1, useDistantVoters, func(s *simulation) { s.runRenewalAfterWait(4, 2900*time.Millisecond) }},
+	{"forwarded-renewal-of-sealed-key-is-refused", 3, 1, func(chosen *settings) {
+		useDistantVoters(chosen)
+		addNeighbor(chosen)
+	}, func(s *simulation) {
+		for _, origin := range (nodeIDs{4, 5}) { // One of them has no copy.
+			s.runRenewalAfterWait(origin, 1100*time.Millisecond)
+		}
+	}},
 	{"renewal-queued-past-deadline", 3, 2, useScheduledWrites, (*simulation).runRenewalQueuedPastDeadline},
 	{"late-renewal-blocks-other-slot", 3, 2, func(chosen *settings) {
 		// Every waiting proposal blocks its own slot, but only a late renewal blocks the other slots of its range.
@@ -129,12 +154,42 @@ func useDistantVoters(chosen *settings) {
 	chosen.minLatency, chosen.maxLatency = 150*time.Millisecond, 150*time.Millisecond
 }
 
-// submitBurstBeforeDeadline sets the key lock, and fills the window of origin burstMargin before its deadline.
-func (s *simulation) submitBurstBeforeDeadline(origin topology.NodeID, burstMargin time.Duration) {
+// runUntilLockMargin sets the key lock, and returns margin before its deadline.
+func (s *simulation) runUntilLockMargin(margin time.Duration) {
 	s.runFor(8 * time.Second)
 	deadline := s.now + 5*time.Second
 	s.submitLine(1, command.UnpipelinedPriority, fmt.Sprint("SET lock owner PXAT ", (wallEpoch+int64(deadline))/int64(time.Millisecond)))
-	s.runFor(deadline - burstMargin - s.now)
+	s.runFor(deadline - margin - s.now)
+}
+
+// runRenewalInBatch renews a lock behind a batch that takes longer than the lock has left. The leader's loads are stalled if it is origin.
+func (s *simulation) runRenewalInBatch(origin topology.NodeID) {
+	s.runUntilLockMargin(1250 * time.Millisecond)
+	s.submitCommands(s.getNode(origin), command.BulkPriority, 1000, "SET {limit}:%d "+strings.Repeat("x", 2000))
+	s.submitCommands(s.getNode(origin), command.BulkPriority, chooseValue(origin == 1, 250, 0), "SET {lock}:%d "+strings.Repeat("x", 2000))
+	s.submitCommands(s.getNode(origin), command.BulkPriority, chooseValue(origin == 1, 0, 400), "SET {lock}:%d 1")
+	if origin == 1 {
+		s.stallRecordLoads(s.now + 1250*time.Millisecond)
+	}
+	s.requireRawReplies([]*string{s.submitLine(origin, command.BulkPriority, "PEXPIRE lock 60000")}, ":1\r\n")
+}
+
+// runRenewalAfterWait submits a renewal that arrived 1.3 s before the deadline, and has waited in its connection.
+// One that arrives only at the end of that wait finds no key.
+func (s *simulation) runRenewalAfterWait(origin topology.NodeID, waitTime time.Duration) {
+	s.runUntilLockMargin(1300 * time.Millisecond)
+	request, err := command.Parse(2, bytes.Fields([]byte("PEXPIRE lock 60000")))
+	s.requireNoError(err)
+	request.ArrivedAt = s.getNode(origin).process.ReadFast().Elapsed
+	s.runFor(waitTime)
+	s.requireRawReplies([]*string{
+		s.submitRequest(origin, request, command.PipelinedPriority), s.submitLine(origin, command.PipelinedPriority, "PEXPIRE lock 60000"),
+	}, string(command.ReplyLateRenewal), ":0\r\n")
+}
+
+// submitBurstBeforeDeadline fills the window of origin burstMargin before the deadline of the key lock.
+func (s *simulation) submitBurstBeforeDeadline(origin topology.NodeID, burstMargin time.Duration) {
+	s.runUntilLockMargin(burstMargin)
 	s.submitCommands(s.getNode(origin), command.UnpipelinedPriority, 400, "SET {limit}:%d "+strings.Repeat("x", 2000))
 }
 

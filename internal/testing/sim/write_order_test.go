@@ -2,6 +2,8 @@ package sim
 
 import (
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
@@ -125,6 +127,51 @@ var writeOrderScenarios = []scenario{
 		s.requireSuccess(first)
 		s.runFor(answerTimeout)
 	}},
+	{"write-follows-bulk-write-of-its-connection", 3, 1, nil, func(s *simulation) {
+		s.fillWindows(4, time.Second)
+		s.requireIncrementOrder(s.submitIncrement(4, command.BulkPriority, 0), s.submitIncrement(4, command.PipelinedPriority, 0))
+	}},
+	{"forward-follows-bulk-forward", 3, 1, addNeighbor, func(s *simulation) {
+		holder, neighbor := s.getHolderAndNeighbor()
+		s.fillWindows(holder, time.Second)
+		s.requireIncrementOrder(s.submitIncrement(neighbor, command.LowPriority, 0), s.submitIncrement(neighbor, command.PipelinedPriority, 0))
+	}},
+	{"origin-refuses-rest-of-sequence", 3, 1, nil, func(s *simulation) {
+		first := s.parseSlotCommand("INCR")
+		first.Position, first.Deadline = command.SequencePosition{ID: 1, Index: 1}, 1
+		s.requireSequenceRefusal(s.submitRequest(4, first, command.LowPriority), s.submitIncrement(4, command.LowPriority, 2))
+	}},
+	{"leader-refuses-rest-of-sequence", 3, 1, nil, func(s *simulation) { s.runSequenceAtFullLeader(4) }},
+	{"leader-refuses-rest-of-forwarded-sequence", 3, 1, addNeighbor, func(s *simulation) {
+		_, neighbor := s.getHolderAndNeighbor()
+		s.runSequenceAtFullLeader(neighbor)
+	}},
+	{"busy-range-leaves-refusing-voter", 3, 1, func(chosen *settings) {
+		chosen.minLatency, chosen.maxLatency = 20*time.Millisecond, 50*time.Millisecond
+		chosen.getLatency = func(from, to int) time.Duration {
+			return chooseValue(from+to == 5, chosen.minLatency, chosen.maxLatency)
+		}
+	}, func(s *simulation) {
+		// Node 4 forwards to node 3, and always has a write in progress there.
+		s.startForwarding(4)
+		var replies []*string
+		for index := range 400 {
+			if replies = append(replies, s.submitIncrement(4, command.PipelinedPriority, 0)); index == 10 {
+				s.dropMessages(nodeIDs{3}, nodeIDs{1, 2})
+			}
+			s.runFor(s.leasePeriod / 100)
+		}
+		s.runFor(answerTimeout)
+		// Only the writes that node 3 has accepted may fail. Those that it has refused take the next path, in order.
+		lastCount := 0
+		for index, reply := range replies {
+			count, err := strconv.Atoi(strings.Trim(*reply, ":\r\n"))
+			if err == nil && count <= lastCount || err != nil && (index > 200 || strings.HasPrefix(*reply, "-CLUSTERDOWN")) {
+				s.failf("availability", "the reply to INCR %d is %q, expected an integer above %d", index, *reply, lastCount)
+			}
+			lastCount = max(lastCount, count)
+		}
+	}},
 	{"forward-target-restarts", 3, 1, addNeighbor, func(s *simulation) {
 		holder, neighbor := s.getHolderAndNeighbor()
 		s.loseWrite(neighbor, nodeIDs{holder})
@@ -146,4 +193,34 @@ func (s *simulation) overwriteUncertainWrite(abandoned *operation, id topology.N
 	s.requireSuccess(successor)
 	s.runFor(longDelay)
 	return successor
+}
+
+// submitIncrement puts the write into a sequence unless index is zero.
+func (s *simulation) submitIncrement(origin topology.NodeID, priority command.Priority, index uint64) (reply *string) {
+	request := s.parseSlotCommand("INCR")
+	request.Position = command.SequencePosition{ID: min(index, 1), Index: index}
+	return s.submitRequest(origin, request, priority)
+}
+
+// runSequenceAtFullLeader makes two writes of one sequence wait at the leader. Only the first waits long enough to be refused for that.
+func (s *simulation) runSequenceAtFullLeader(origin topology.NodeID) {
+	s.stallMessages(1500*time.Millisecond, nodeIDs{1}, allNodes, transport.RaftChannel)
+	for _, filler := range (nodeIDs{1, 2, 3}) {
+		for range 12 {
+			s.submitRequest(filler, s.parseSlotCommand("SET", make([]byte, 64<<10)), command.PipelinedPriority)
+		}
+	}
+	s.runFor(s.maxLatency + 50*time.Millisecond)
+	first := s.submitIncrement(origin, command.BulkPriority, 1)
+	s.runFor(700 * time.Millisecond)
+	s.requireSequenceRefusal(first, s.submitIncrement(origin, command.BulkPriority, 2))
+}
+
+func (s *simulation) requireSequenceRefusal(first, second *string) {
+	if s.runFor(answerTimeout); !strings.HasPrefix(*first, "-TRYAGAIN") {
+		s.failf("precondition", "the reply to the first write is %q, expected TRYAGAIN", *first)
+	}
+	if !strings.HasPrefix(*second, "-TRYAGAIN") {
+		s.failf("wrong-reply", "the reply to the write after a refused one is %q, expected TRYAGAIN", *second)
+	}
 }

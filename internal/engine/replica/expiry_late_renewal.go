@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+// Rule R10: the leader cannot protect a renewal that it does not have yet, because it waits in its connection or at its origin. If its key
+// has expired meanwhile, the leader refuses it, instead of evaluating it on an absent key. A delay in transit alone causes no refusal:
+// the failure of a leader must fail no write of another node.
+
+// refuseLateRenewal replaces the outcome of p if its client sent it in time for an expiration that has taken effect. records are
+// those of the evaluation at now.
+func (e *Engine) refuseLateRenewal(p *proposal, records []storage.Record, now clock.Interval, outcome *command.Outcome, when *rangelog.Schedule) {
+	if p.Submission.WaitTime == 0 || p.request.Priority == command.LowPriority || !p.request.CanRenewKey() {
+		return
+	}
+	first := getFirstProtectedTime(p.Arrival) - p.Submission.WaitTime.Milliseconds()
+	for index, key := range p.request.Keys {
+		if max(getPassedExpiration(&records[index], now), e.findReplacedExpiration(key)) >= first {
+			*outcome, *when = command.Outcome{Reply: command.ReplyLateRenewal}, rangelog.Schedule{}
+		}
+	}
+}
+
+// getPassedExpiration returns the expiration time of record if it counts as expired at now, and otherwise zero.
+func getPassedExpiration(record *storage.Record, now clock.Interval) int64 {
+	if record.ExpiresAt > convertToUnixMilliseconds(now.Earliest) {
+		return 0
+	}
+	return record.ExpiresAt
+}
+
+// recordReplacedExpirations follows an evaluation with writes, which may delete or overwrite the expired ones of records.
+func (e *Engine) recordReplacedExpirations(request *command.Request, records []storage.Record, now clock.Interval) {
+	oldestRelevant := (time.Duration(now.Earliest) - recentMapRetention).Milliseconds()
+	for index, key := range request.Keys {
+		if expiresAt := getPassedExpiration(&records[index], now); expiresAt != 0 && expiresAt > oldestRelevant {
+			e.leadership.replacedExpirations.setValue(e, rangelog.HashKey(key), expiresAt)
+		}
+	}
+}
+
+// findReplacedExpiration returns zero unless this node, as a leader, has recently replaced an expired record of key.
+func (e *Engine) findReplacedExpiration(key []byte) (expiresAt int64) {
+	if !e.leadership.replacedExpirations.isEmpty() {
+		expiresAt, _ = e.leadership.replacedExpirations.findValue(rangelog.HashKey(key))
+	}
+	return expiresAt
+}

@@ -1,0 +1,98 @@
+package resp
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/command"
+)
+
+// startBatch returns a client whose writes have BulkPriority until the end of the test.
+func (s *testSite) startBatch(t *testing.T) (client *testClient, finishBatch func()) {
+	s.holdRequests()
+	client, largeWrite := s.dialServer(t, 0), "SET filler "+strings.Repeat("v", minBatchSize/2)
+	client.sendCommands(largeWrite, largeWrite)
+	fillers := s.takeRequests(t, 2)
+	return client, func() {
+		s.completeRequests(fillers...)
+		client.expectReplies("+OK", "+OK")
+	}
+}
+
+func listFirstKeys(submissions []submission) (keys []string) {
+	for _, next := range submissions {
+		keys = append(keys, string(next.request.Keys[0]))
+	}
+	return keys
+}
+
+func TestRefusedWriteNeverFollowsALaterWriteOfItsSlot(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	client, finishBatch := site.startBatch(t)
+	client.sendCommands("SET {a}1 1", "SET {a}2 2")
+	writes := site.takeRequests(t, 2)
+	writes[0].done(command.EncodeTryAgain("test"), false)
+	site.releaseRequests()
+	site.completeRequests(writes[1])
+	finishBatch()
+	client.expectReplies("-TRYAGAIN test...", "+OK")
+	client.runScript("EXISTS {a}1 => :0")
+}
+
+func TestRefusedWritesOfASlotAreSubmittedAgainInOrder(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	client, finishBatch := site.startBatch(t)
+	client.sendCommands("SET {a}1 1", "SET {a}2 2", "SET {a}3 3")
+	refused := site.takeRequests(t, 3)
+	for _, index := range []int{1, 0, 2} {
+		refused[index].done(command.EncodeTryAgain("test"), false)
+	}
+	writes := site.takeRequests(t, 3)
+	site.completeRequests(writes...)
+	finishBatch()
+	require.Equal(t, listFirstKeys(refused), listFirstKeys(writes))
+	require.NotEqual(t, refused[0].request.Position.ID, writes[0].request.Position.ID)
+	require.Equal(t, command.SequencePosition{ID: writes[0].request.Position.ID, Index: 3}, writes[2].request.Position)
+	require.Equal(t, refused[0].request.ArrivedAt, writes[0].request.ArrivedAt)
+	client.expectReplies("+OK", "+OK", "+OK")
+}
+
+func TestLateRenewalIsNotSubmittedAgain(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	client, finishBatch := site.startBatch(t)
+	client.sendCommands("PERSIST a")
+	renewal := site.takeRequests(t, 1)[0]
+	site.releaseRequests()
+	renewal.done(command.ReplyLateRenewal, false)
+	finishBatch()
+	client.expectReplies("-TRYAGAIN the key expired...")
+}
+
+func TestArrivalOfAWritePrecedesItsWaitInTheConnection(t *testing.T) {
+	const waitTime = 100 * time.Millisecond
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	site.holdRequests()
+	site.dialServer(t, 0).sendCommands("SET a 1", "DBSIZE", "PERSIST b")
+	earlier := site.takeRequests(t, 1)
+	time.Sleep(waitTime)
+	site.completeRequests(earlier...)
+	renewal := site.takeRequests(t, 1)
+	site.completeRequests(renewal...)
+	require.Positive(t, renewal[0].request.ArrivedAt)
+	require.LessOrEqual(t, renewal[0].request.ArrivedAt, testElapsedTime.Add(-waitTime))
+}
+
+// A leader of an earlier release would accept the second write after it has refused the first.
+func TestBulkModeHasOneWriteOfASlotInProgressBeforeVersion10(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	site.laterCluster.Store(site.cluster.WithClusterVersion(topology.ClusterVersion9))
+	client := site.dialInBulkMode(t)
+	site.sendBehindHeldWrite(t, client, "SET {a}1 1", "PING", "SET {a}2 2", "PING", "SET {a}3 3").done(command.EncodeTryAgain("test"), false)
+	site.requireKeyCounts(t, 1)
+	site.requireKeyCounts(t, 2)
+	client.expectReplies("+OK", "+PONG", "+OK", "+PONG", "+OK", "+OK")
+}
