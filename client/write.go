@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
@@ -62,7 +63,7 @@ func (c *Client) runWrite(ctx context.Context, commands []Command, isTransaction
 	if c.refreshRecordSupport(ctx, call.Slot); ctx.Err() != nil {
 		return Result{}, newRefusal(ctx.Err())
 	}
-	call.keyspace = call.Slot.GetKeyspace()
+	call.keyspace, call.IsUrgent = call.Slot.GetKeyspace(), c.isUrgentWrite(commands)
 	call.chooseDeduplication()
 	defer call.releaseSession()
 	c.writer.StartWrite(&call.Write)
@@ -85,6 +86,12 @@ func (c *Client) runWrite(ctx context.Context, commands []Command, isTransaction
 	}
 	result := convertReply(&reply)
 	return result, result.Err
+}
+
+// isUrgentWrite is false with a script, as at the nodes: it may only read the urgent key, as a purchase reads the freeze flag.
+func (c *Client) isUrgentWrite(commands []Command) bool {
+	return slices.ContainsFunc(commands, func(command Command) bool { return command.isWrite() && c.router.HasUrgentKey(command.keys) }) &&
+		!slices.ContainsFunc(commands, func(command Command) bool { return strings.HasPrefix(strings.ToUpper(command.arguments[0]), "EVAL") })
 }
 
 // chooseDeduplication selects a record or ID keys. A plain write needs neither, because the caller can repeat it at no risk,

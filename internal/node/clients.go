@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +39,7 @@ func (s *server) createClientServer() (func() error, error) {
 		options.TLSConfig, options.Users = s.credentials.GetClientListenerConfig(), s.credentials.GetUsers()
 		options.CheckUsersConfirmed = s.checkUsersConfirmed
 	}
-	options.PrefetchKeys = s.prefetchKeys
+	options.PrefetchKeys, options.GetUrgentKeys = s.prefetchKeys, s.getUrgentKeys
 	var err error
 	if s.clients, err = resp.NewServer(s, options); err != nil {
 		return nil, err
@@ -46,6 +47,10 @@ func (s *server) createClientServer() (func() error, error) {
 	s.readDelay.clients.Store(s.clients)
 	s.adminRoutes = append(s.adminRoutes, s.slotMonitor.NewHeartbeatRoute())
 	return s.slotMonitor.Start(slotmonitor.Options{Node: s, Self: s.self, NewClient: s.newNodeClient, NotifyClients: s.clients.UpdateSlotMap}), nil
+}
+
+func (s *server) getUrgentKeys() []string {
+	return cmp.Or(s.settings.getSettings().Visibility, &s.options.Config.Visibility).UrgentKeys
 }
 
 func (s *server) getUsage(intervals []resp.RangeInterval) resp.Usage {

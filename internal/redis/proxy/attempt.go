@@ -154,6 +154,9 @@ func (s *session) handleLinkFailure(l *link, cause error) {
 		l.node.SetFailure(cause)
 	}
 	s.detachLink(l)
+	if l == s.watchLink && errors.Is(cause, errSuperseded) { // acquireWatchLink is waiting.
+		s.watchLink = s.acquireLink(l.node)
+	}
 	for _, a := range attempts {
 		if !a.isAnswered {
 			s.removeOrdered(a.request.slot)

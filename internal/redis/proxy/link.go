@@ -40,6 +40,8 @@ type link struct {
 	attempts   []*attempt
 	isRejected bool
 	hasFailed  bool
+	// isQueued is set until the dial starts.
+	isQueued bool
 	// origin is the last that relayOrigin has sent.
 	origin writerule.Origin
 	// removalReply is the NOAUTH after which the node runs no further command of the link, or nil.
@@ -63,7 +65,7 @@ func (l *link) updateWriteTimeout() {
 }
 
 func (l *link) runConnection(ctx context.Context, p *Proxy) {
-	connection, err := l.dialInTurn(ctx, p.router)
+	connection, err := l.dialInTurn(ctx, p)
 	if err == nil {
 		context.AfterFunc(ctx, func() { _ = connection.Close() })
 		// After a failed write, the replies that have arrived are still read.

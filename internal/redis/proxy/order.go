@@ -123,7 +123,7 @@ func (s *session) releaseIdleMemory() {
 func (s *session) getLink(target *routing.Node) *link {
 	// A link whose requests have timed out can outlast a change of identity.
 	if l := s.links[target]; l == nil || l.identity != s.identity {
-		s.links[target] = s.acquireLink(target, true)
+		s.links[target] = s.acquireLink(target)
 	}
 	return s.links[target]
 }

@@ -11,10 +11,6 @@ import (
 	"github.com/leasekv/leasekv/internal/redis/routing"
 )
 
-// maxDialCount bounds the concurrent dials to one node. After a stall every client needs a link at once, and the
-// TLS handshakes would take longer than reusing the links that the node has answered meanwhile.
-const maxDialCount = 2
-
 var errSuperseded = errors.New("an idle link replaces the one that waited to dial")
 
 // linkPool holds the idle links to one node. Its methods are safe for concurrent use.
@@ -23,20 +19,18 @@ type linkPool struct {
 	idle  []*link
 	// queued has the links that wait to dial and whose requests may move to another link.
 	queued []*link
-	// dialTokens has an element for each dial in progress.
-	dialTokens chan struct{}
 }
 
 func (p *Proxy) getLinkPool(target *routing.Node) *linkPool {
 	pool, isFound := p.linkPools.Load(target)
 	if !isFound {
-		pool, _ = p.linkPools.LoadOrStore(target, &linkPool{dialTokens: make(chan struct{}, maxDialCount)})
+		pool, _ = p.linkPools.LoadOrStore(target, new(linkPool))
 	}
 	return pool.(*linkPool)
 }
 
 // acquireLink returns an idle link, or a new one that queues commands until it has connected.
-func (s *session) acquireLink(target *routing.Node, canBeSuperseded bool) *link {
+func (s *session) acquireLink(target *routing.Node) *link {
 	p := s.proxy.getLinkPool(target)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -51,9 +45,7 @@ func (s *session) acquireLink(target *routing.Node, canBeSuperseded bool) *link 
 	l := &link{node: target, pool: p, identity: s.identity, close: cancel, createdAt: time.Now()}
 	l.owner.Store(s)
 	l.output.enqueueBytes(l.nodeClock.AppendDeadline(nil, l.createdAt))
-	if canBeSuperseded {
-		p.queued = append(p.queued, l)
-	}
+	l.isQueued, p.queued = true, append(p.queued, l)
 	go l.runConnection(ctx, s.proxy)
 	return l
 }
@@ -117,26 +109,61 @@ func (p *linkPool) removeIfIdle(l *link) (isRemoved bool) {
 	return index >= 0
 }
 
-// dialInTurn fails with errSuperseded if an idle link appears before l may dial.
-func (l *link) dialInTurn(ctx context.Context, router *routing.Router) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, router.GetDialTimeout())
-	defer cancel()
-	p := l.pool
-	if router.IsInHomeSite(l.node) { // The round trips to another site would make the limit too low.
-		select {
-		case p.dialTokens <- struct{}{}:
-			defer func() { <-p.dialTokens }()
-		case <-ctx.Done():
-		}
-	}
+// dequeueLink ends the time in which l may be superseded, and reports whether it has been.
+func (p *linkPool) dequeueLink(l *link) (isSuperseded bool) {
 	p.mutex.Lock()
-	isSuperseded := l.isSuperseded
-	if !isSuperseded {
+	defer p.mutex.Unlock()
+	if !l.isSuperseded {
 		p.queued = slices.DeleteFunc(p.queued, func(other *link) bool { return other == l })
 	}
-	p.mutex.Unlock()
-	if isSuperseded {
+	return l.isSuperseded
+}
+
+// dialInTurn fails with errSuperseded if an idle link appears before l may dial. After a stall every client needs a link at
+// once, and the handshakes would take longer than reusing the links that the node has answered meanwhile.
+func (l *link) dialInTurn(ctx context.Context, p *Proxy) (net.Conn, error) {
+	waitContext, cancel := context.WithTimeout(ctx, p.options.AnswerTimeout)
+	defer cancel()
+	release, err := l.node.AcquireDialSlot(waitContext)
+	if err == nil {
+		defer release()
+	}
+	if l.pool.dequeueLink(l) {
 		return nil, errSuperseded
 	}
-	return router.DialNode(ctx, l.node, l.identity)
+	if err != nil {
+		return nil, err
+	}
+	l.owner.Load().recordDialStart(l)
+	ctx, cancel = context.WithTimeout(ctx, p.router.GetDialTimeout())
+	defer cancel()
+	return p.router.DialNode(ctx, l.node, l.identity)
+}
+
+// recordDialStart takes the mutex.
+func (s *session) recordDialStart(l *link) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	l.isQueued = false
+	s.progress.Signal()
+}
+
+// acquireWatchLink sets s.watchLink. The commands after a WATCH cannot move to another link, so it waits until the link is
+// final or has failed, but for at most half of AnswerTimeout.
+func (s *session) acquireWatchLink(target *routing.Node) {
+	if s.watchLink = s.acquireLink(target); !s.watchLink.isQueued {
+		return
+	}
+	isOverdue := false
+	timer := time.AfterFunc(s.proxy.options.AnswerTimeout/2, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		isOverdue = true
+		s.progress.Signal()
+	})
+	defer timer.Stop()
+	s.waitUntil(func() bool {
+		l := s.watchLink
+		return !l.isQueued || l.hasFailed || isOverdue && !l.pool.dequeueLink(l)
+	})
 }

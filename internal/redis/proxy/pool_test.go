@@ -1,13 +1,13 @@
 package proxy
 
 import (
+	"context"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
+	"github.com/leasekv/leasekv/internal/redis/routing"
 )
 
 func TestReleasedLinkIsReservedForTheOldestWaitingSession(t *testing.T) {
@@ -15,9 +15,7 @@ func TestReleasedLinkIsReservedForTheOldestWaitingSession(t *testing.T) {
 	first := c.connectClient("SET bar 0")
 	established := c.nodes[0].expectCommands("SET bar 0")
 	target := c.proxy.router.SelectOrderedNode(0, nil)
-	for range maxDialCount {
-		c.proxy.getLinkPool(target).dialTokens <- struct{}{}
-	}
+	exhaustDialSlots(target)
 	var later *testClient
 	func() {
 		oldest := newSession(c.proxy, c.openSocket(), 0)
@@ -41,13 +39,15 @@ func TestWatchThatWaitsToDialTakesAnIdleLink(t *testing.T) {
 	c := startProxy(t, withoutHedging)
 	first := c.connectClient("SET bar 0")
 	established := c.nodes[0].expectCommands("SET bar 0")
-	pool := c.proxy.getLinkPool(c.proxy.router.SelectOrderedNode(0, nil))
-	for range maxDialCount {
-		pool.dialTokens <- struct{}{}
-	}
-	sizeBeforeWatch := c.proxy.memorySize.Load()
+	target := c.proxy.router.SelectOrderedNode(0, nil)
+	pool := c.proxy.getLinkPool(target)
+	exhaustDialSlots(target)
 	watcher := c.connectClient("WATCH bar")
-	require.Eventually(t, func() bool { return c.proxy.memorySize.Load() > sizeBeforeWatch }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool {
+		pool.mutex.Lock()
+		defer pool.mutex.Unlock()
+		return len(pool.queued) > 0
+	}, testTimeout, time.Millisecond)
 	c.serveCommands(func(string) []byte { return encodeLines("+OK") })
 	established.sendReplies("+OK")
 	first.expectReplies("+OK")
@@ -56,5 +56,14 @@ func TestWatchThatWaitsToDialTakesAnIdleLink(t *testing.T) {
 	watcher.expectReplies("+OK", "+QUEUED")
 	reply, err := watcher.reader.ReadEncodedReply()
 	require.NoError(t, err)
-	assert.Equal(knownissue.ExpectFailure(t, "proxy-watch-burst-fails"), "+OK\r\n", string(reply))
+	require.Equal(t, "+OK\r\n", string(reply))
+}
+
+// exhaustDialSlots makes every later dial to target wait.
+func exhaustDialSlots(target *routing.Node) {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	for err := error(nil); err == nil; {
+		_, err = target.AcquireDialSlot(ctx)
+	}
 }

@@ -136,10 +136,7 @@ func TestRequestsThatWaitToDialTakeAnIdleLink(t *testing.T) {
 	c := startProxy(t, withoutHedging)
 	first := c.connectClient("SET bar 0")
 	established := c.nodes[0].expectCommands("SET bar 0")
-	pool := c.proxy.getLinkPool(c.proxy.router.SelectOrderedNode(0, nil))
-	for range maxDialCount {
-		pool.dialTokens <- struct{}{}
-	}
+	exhaustDialSlots(c.proxy.router.SelectOrderedNode(0, nil))
 	for _, commands := range [][]string{{"SET bar 1", "SET bar 2"}, {"SET bar 3", "GET bar"}} {
 		second := c.connectClient(commands...)
 		c.expectNoCommand()

@@ -118,7 +118,8 @@ func (s *session) handleWatch(arguments [][]byte) error {
 		s.watchLink, s.hasWatchFailed = nil, true
 	}
 	if s.watchLink == nil {
-		s.watchLink, s.watchedSlot = s.acquireLink(s.selectOrderedNode(slot, nil), false), slot
+		s.watchedSlot = slot
+		s.acquireWatchLink(s.selectOrderedNode(slot, nil))
 	}
 	s.submitRequest(request{call: s.addCall(1, resp.ConvertWatchReply), slot: slot, payload: appendCommand(nil, arguments)}, s.watchLink)
 	return nil

@@ -217,6 +217,9 @@ func (c *connection) handleClusterRoutes([][]byte) error {
 	var routes slotmap.Routes
 	if node := cluster.GetNode(c.server.options.NodeID); node != nil {
 		routes = slotmap.Routes{Site: node.Site, CanServe: slotMap.CanServe, Intervals: slotmap.ListRoutes(cluster, node.Site, slotMap.ServingNodes)}
+		if getUrgentKeys := c.server.options.GetUrgentKeys; getUrgentKeys != nil {
+			routes.UrgentKeys = append([]string{}, getUrgentKeys()...)
+		}
 		routes.IsConfirmed = new(slotMap.isAnyKeyspaceConfirmed())
 		if routes.Keyspaces = slotmap.ListKeyspaceRoutes(cluster, slotMap.CanServeKeyspace); routes.Keyspaces != nil {
 			routes.Rank = cluster.GetID().Rank

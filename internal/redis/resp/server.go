@@ -116,6 +116,8 @@ type Options struct {
 	WriteTimeout time.Duration
 	// AreSettingsConfirmed, unless it is nil, reports whether the Backend's cluster version is current. It does not block.
 	AreSettingsConfirmed func() bool
+	// GetUrgentKeys, unless it is nil, returns the patterns of visibility.urgent_keys. It does not block.
+	GetUrgentKeys func() []string
 	// CheckUsersConfirmed, unless it is nil, precedes the permission check of each command on keys. It may block until deadline.
 	CheckUsersConfirmed func(keyspace topology.KeyspaceID, deadline time.Time) error
 	// SLOWLOG has the commands that took at least these times, which default to 5 ms and 1 s.

@@ -75,7 +75,7 @@ func (r *Router) dialNode(ctx context.Context, key poolKey, poller *eventloop.Po
 	defer cancel()
 	socket, err := tcpdial.NewDialer(r.options.DialTimeout).DialContext(ctx, "tcp", key.node.address)
 	if err != nil {
-		return nil, err
+		return nil, classifyDialError(ctx, err)
 	}
 	c, err := newConnection(socket, poller)
 	if err != nil {
@@ -96,7 +96,7 @@ func (r *Router) dialNode(ctx context.Context, key poolKey, poller *eventloop.Po
 	}
 	if err != nil {
 		c.closeSocket()
-		return nil, err
+		return nil, classifyDialError(ctx, err)
 	}
 	return c, nil
 }

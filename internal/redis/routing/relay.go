@@ -39,9 +39,6 @@ func (r *Router) DialNode(ctx context.Context, target *Node, identity Identity) 
 	return c.Conn, nil
 }
 
-// IsInHomeSite reports whether n belongs to the site that gets each request first.
-func (r *Router) IsInHomeSite(n *Node) bool { return n.site == r.getSites()[0] }
-
 // GetAddress returns the address of the node's client port.
 func (n *Node) GetAddress() string { return n.address }
 

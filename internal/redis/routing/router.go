@@ -66,10 +66,11 @@ type Router struct {
 	firstConfirmedAt, confirmedUntil atomic.Int64
 	hasConfirmation                  chan struct{}
 	// hasSurvey is closed once every site was asked. surveyErr then has the most specific failure.
-	hasSurvey  chan struct{}
-	surveyErr  error
-	cluster    atomic.Pointer[topology.Cluster]
-	identities identityList
+	hasSurvey         chan struct{}
+	surveyErr         error
+	cluster           atomic.Pointer[topology.Cluster]
+	identities        identityList
+	urgentKeyPatterns atomic.Pointer[[]string]
 	// firstAddressSite names the site of Options.Addresses[0], once that has answered.
 	firstAddressSite atomic.Pointer[string]
 	// usesUnmeasuredSites ranks the sites that have never answered last, instead of omitting them.

@@ -20,6 +20,7 @@ type Node struct {
 	clock   NodeClock
 	probe   nodeProbe
 	latency latencyEstimate
+	dials   dialBudget
 	// downMask is a keyspaceMask. It is allKeyspaces from a failed connection or probe until a probe succeeds.
 	downMask atomic.Uint64
 	// lastReplyAt is the instant of the last reply to a read or a probe. lateSince is that of the first read that has been
@@ -36,7 +37,7 @@ func (n *Node) recordReply(now instant) {
 func (n *Node) SetFailure(cause error) {
 	if cause == nil {
 		n.setDownMask(0, nil)
-	} else {
+	} else if !n.isDisproved(cause) {
 		n.setDownMask(allKeyspaces, cause)
 	}
 }

@@ -186,6 +186,9 @@ func (r *Router) recordAnswer(routes slotmap.Routes, roundTrip time.Duration) (h
 		return false
 	}
 	s.recordRoundTrip(roundTrip)
+	if routes.UrgentKeys != nil { // A node of release ef148fdb omits them.
+		r.urgentKeyPatterns.Store(&routes.UrgentKeys)
+	}
 	r.adoptKeyspaces(listKeyspaces(routes), routes.Rank)
 	r.rankSites()
 	r.recordConfirmation(s, routes, requestedAt)

@@ -62,6 +62,8 @@ type Write struct {
 	// Deadline is the time from which no leader accepts the write. With the zero value, attempts continue until StopWrite.
 	Deadline  time.Time
 	Operation Operation
+	// IsUrgent gives the write a link that carries no ordinary ones, and exempts it from the retry budget.
+	IsUrgent bool
 	// Reservation, if not nil, carries the only attempt.
 	Reservation *Reservation
 
@@ -73,8 +75,9 @@ type Write struct {
 	// abandonedUntil is the latest deadline of an attempt that was sent, is not awaited, and could still take effect.
 	retryAt, abandonedUntil instant
 	// stopCause, once set, prevents further attempts.
-	stopCause, lastFailure error
-	mayHaveRun             bool
+	stopCause, lastFailure      error
+	mayHaveRun                  bool
+	awaitsRetryToken, isRetried bool
 	// isDeduplicated is set if the last attempt relies on a record or ID keys.
 	isDeduplicated bool
 	state          writeState
@@ -123,7 +126,9 @@ func (w *Writer) advanceWrite(write *Write, now instant) {
 		if !write.Deadline.IsZero() {
 			w.setTimer(write, deadline-now)
 		}
-		w.queueAttempt(write, now)
+		if w.admitRetry(write, now) {
+			w.queueAttempt(write, now)
+		}
 	case now < write.abandonedUntil:
 		w.setTimer(write, write.abandonedUntil-now)
 	default:
@@ -208,6 +213,7 @@ func (w *Writer) handleReply(a *writeAttempt, source *Node, reply []byte) {
 		w.mutex.Lock()
 		if write.state, write.retryAt, write.triedNodes = writeUnanswered, 0, write.triedNodes[:0]; isAccepted {
 			write.state = writeAnswered
+			w.recordSuccess(write, readClock())
 		}
 		if isAccepted && a.ResendRule == ResendRecorded {
 			write.abandonedUntil = 0

@@ -32,7 +32,9 @@ type writeLink struct {
 	// progressAt is the time of the last reply, or of the last attempt that found inFlight empty.
 	progressAt instant
 	isReserved bool
-	failure    error
+	// awaitsDialSlot is set while a link for reservations may still be replaced by an idle one.
+	awaitsDialSlot bool
+	failure        error
 }
 
 func (l *writeLink) getLoad() int { return len(l.queue) + len(l.sorted) + len(l.inFlight) }
@@ -44,8 +46,23 @@ func (l *writeLink) wakeSender() {
 	}
 }
 
+// dialNode applies the node's dial budget to the links for reservations. The number of the others is bounded.
+func (l *writeLink) dialNode() (*connection, error) {
+	if l.purpose == reservedLink {
+		release, err := l.node.AcquireDialSlot(l.ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+		l.writer.mutex.Lock()
+		l.awaitsDialSlot = false
+		l.writer.mutex.Unlock()
+	}
+	return l.writer.router.dialNode(l.ctx, l.poolKey, nil)
+}
+
 func (l *writeLink) runConnection() error {
-	c, err := l.writer.router.dialNode(l.ctx, l.poolKey, nil)
+	c, err := l.dialNode()
 	if err != nil {
 		if !IsRejection(err) && l.ctx.Err() == nil {
 			l.node.SetFailure(err)

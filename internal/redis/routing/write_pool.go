@@ -31,23 +31,17 @@ var errNodeDown = errors.New("the node fails its health check")
 type writeLinkKey struct {
 	poolKey
 	keyspace topology.KeyspaceID
+	purpose  linkPurpose
 }
 
-// Reservation is a connection for the writes of one caller, who needs its state, such as watched keys.
-type Reservation struct {
-	link *writeLink // Nil until the first write.
-}
+// linkPurpose keeps urgent writes from waiting behind ordinary ones, in the socket and in the order of replies.
+type linkPurpose uint8
 
-// ReleaseReservation follows the Finish of its writes. The connection is reused if isStateless is set.
-func (w *Writer) ReleaseReservation(reservation *Reservation, isStateless bool) {
-	w.mutex.Lock()
-	defer w.releaseMutex()
-	if l := reservation.link; l != nil && isStateless {
-		l.isReserved = false
-	} else if l != nil {
-		w.removeLink(l, ErrClosed)
-	}
-}
+const (
+	ordinaryLink linkPurpose = iota
+	urgentLink
+	reservedLink
+)
 
 func (w *Writer) queueAttempt(write *Write, now instant) {
 	l := w.selectLink(write)
@@ -98,21 +92,21 @@ func (w *Writer) selectLinkOfAnySite(write *Write) (selected *writeLink) {
 
 // getLink returns the least busy link to target. It opens another if none is idle.
 func (w *Writer) getLink(write *Write, target *Node) (selected *writeLink) {
-	key := writeLinkKey{poolKey{write.Identity, target}, write.Slot.GetKeyspace()}
-	shared := make([]*writeLink, 0, maxWriteLinkCount)
-	for _, l := range w.links[key] {
-		if !l.isReserved {
-			if shared = append(shared, l); selected == nil || l.getLoad() < selected.getLoad() {
-				selected = l
-			}
+	key := writeLinkKey{poolKey{write.Identity, target}, write.Slot.GetKeyspace(), ordinaryLink}
+	if write.Reservation != nil {
+		key.purpose = reservedLink
+		return w.reserveLink(write, key)
+	}
+	if write.IsUrgent && !write.Identity.IsLowPriority && !write.Identity.IsHighPriority {
+		key.purpose = urgentLink
+	}
+	shared := w.links[key]
+	for _, l := range shared {
+		if selected == nil || l.getLoad() < selected.getLoad() {
+			selected = l
 		}
 	}
 	switch isBusy := selected == nil || selected.getLoad() > 0; {
-	case write.Reservation != nil:
-		if isBusy {
-			selected = w.openLink(key)
-		}
-		selected.isReserved, write.Reservation.link = true, selected
 	case write.Identity.IsLowPriority && len(shared) >= bulkLinkCount:
 		selected = shared[int(write.Slot)/slotsPerGroup%bulkLinkCount]
 	case isBusy && len(shared) < maxWriteLinkCount:
@@ -144,6 +138,9 @@ func (w *Writer) removeLink(l *writeLink, cause error) {
 	if w.links[l.writeLinkKey] = slices.DeleteFunc(w.links[l.writeLinkKey], func(other *writeLink) bool { return other == l }); len(w.links[l.writeLinkKey]) == 0 {
 		delete(w.links, l.writeLinkKey)
 	}
+	if l.purpose == reservedLink {
+		w.unlistReservedLink(l)
+	}
 	attempts := slices.Concat(l.inFlight, l.sorted, l.queue)
 	l.inFlight, l.sorted, l.queue = nil, nil, nil
 	for _, a := range attempts {
@@ -165,6 +162,7 @@ func (w *Writer) maintainLinks() {
 		for _, l := range slices.Concat(slices.Collect(maps.Values(w.links))...) {
 			w.checkLink(l, readClock())
 		}
+		w.maintainRetryBudgets(readClock())
 		w.releaseMutex()
 	}
 }

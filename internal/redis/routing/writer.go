@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
@@ -38,6 +39,8 @@ type Writer struct {
 	mutex          sync.Mutex
 	isClosed       bool
 	links          map[writeLinkKey][]*writeLink
+	reservedPools  map[writeLinkKey]*reservedPool
+	retryBudgets   map[topology.KeyspaceID]*retryBudget
 	writes         map[*Write]struct{}
 	finishedWrites []finishedWrite // For releaseMutex.
 }
@@ -52,6 +55,7 @@ func NewWriter(router *Router, options WriterOptions) *Writer {
 	options.AttemptLifetime = cmp.Or(options.AttemptLifetime, protocol.AnswerTimeout)
 	options.AttemptLimiter = cmp.Or(options.AttemptLimiter, rate.NewLimiter(rate.Inf, 0))
 	w := &Writer{router: router, options: options, links: make(map[writeLinkKey][]*writeLink), writes: make(map[*Write]struct{})}
+	w.reservedPools, w.retryBudgets = make(map[writeLinkKey]*reservedPool), make(map[topology.KeyspaceID]*retryBudget)
 	w.ctx, w.cancel = context.WithCancel(router.ctx)
 	w.goroutines.Go(w.maintainLinks)
 	return w

@@ -16,6 +16,8 @@ type Routes struct {
 	// Keyspaces has the regional keyspaces of the configuration with Rank. Their slots have the same Intervals.
 	Keyspaces []KeyspaceRoute `json:"keyspaces,omitempty"`
 	Rank      uint64          `json:"rank,omitempty"`
+	// UrgentKeys has the patterns of visibility.urgent_keys.
+	UrgentKeys []string `json:"urgent_keys,omitzero"`
 	// IsConfirmed is false until voters have confirmed the configuration with which the node has started. Release ef148fdb omits it.
 	IsConfirmed *bool `json:"confirmed,omitempty"`
 }

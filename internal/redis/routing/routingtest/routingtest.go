@@ -178,7 +178,7 @@ func (c *Cluster) runCommand(request *Request) string {
 		members, _ := json.Marshal(c.Topology)
 		return string(protocol.AppendBulk(nil, members))
 	case name == "CLUSTER ROUTES":
-		routes := slotmap.Routes{Site: n.Site, CanServe: true, Intervals: slotmap.ListRoutes(c.Topology, n.Site, nil),
+		routes := slotmap.Routes{Site: n.Site, CanServe: true, UrgentKeys: []string{"*:freeze"}, Intervals: slotmap.ListRoutes(c.Topology, n.Site, nil),
 			Keyspaces: slotmap.ListKeyspaceRoutes(c.Topology, func(id topology.KeyspaceID) bool { return c.Topology.GetKeyspace(id).IsServedAt(n.Site) })}
 		if editRoutes := c.EditRoutes.Load(); editRoutes != nil {
 			(*editRoutes)(&routes)
