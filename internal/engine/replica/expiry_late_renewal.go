@@ -6,6 +6,7 @@ import (
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
@@ -22,7 +23,7 @@ func (e *Engine) refuseLateRenewal(p *proposal, records []storage.Record, now cl
 	first := getFirstProtectedTime(p.Arrival) - p.Submission.WaitTime.Milliseconds()
 	for index, key := range p.request.Keys {
 		if max(getPassedExpiration(&records[index], now), e.findReplacedExpiration(key)) >= first {
-			*outcome, *when = command.Outcome{Reply: command.ReplyLateRenewal}, rangelog.Schedule{}
+			*outcome, *when = command.Outcome{Reply: []byte(protocol.ReplyLateRenewal)}, rangelog.Schedule{}
 		}
 	}
 }

@@ -26,15 +26,18 @@ type Call struct {
 	Nonce uint64
 	// Keyspace is the same in all attempts, because the ranges of another keyspace lack the record.
 	Keyspace topology.KeyspaceID
+	// IsPipeline states that the commands share the transaction only to share its record, and need not be atomic.
+	IsPipeline bool
 }
 
 func (c *Call) appendTo(buffer []byte) []byte {
-	return wire.AppendUvarints(wire.AppendBytes(buffer, c.RecordKey), c.Sequence, c.Nonce, uint64(c.Keyspace))
+	return wire.AppendUvarints(wire.AppendBytes(buffer, c.RecordKey), c.Sequence, c.Nonce, uint64(c.Keyspace), wire.EncodeBool(c.IsPipeline))
 }
 
 func readCall(reader *wire.Reader) *Call {
 	call := &Call{RecordKey: reader.ReadBytes(), Sequence: reader.ReadUvarint(), Nonce: reader.ReadUvarint()}
 	keyspace := reader.ReadUvarint()
+	call.IsPipeline = reader.ReadBool()
 	if call.Keyspace = topology.KeyspaceID(keyspace); uint64(call.Keyspace) != keyspace || !keyvalue.IsDeduplicationKey(call.RecordKey) {
 		reader.Fail()
 	}
@@ -45,6 +48,8 @@ func readCall(reader *wire.Reader) *Call {
 func (r *Request) attachCall(call *Call) {
 	if r.NeedsVersion10 = true; !r.IsReadOnly {
 		r.call, r.storedKeys = call, append(slices.Clip(r.Keys), call.RecordKey)
+		r.hasIndependentKeys = call.IsPipeline && len(r.watches) == 0 &&
+			!slices.ContainsFunc(r.operations, func(o operation) bool { return len(o.keyIndexes) > 1 })
 	}
 }
 

@@ -59,8 +59,8 @@ func (r *Request) IsConditionalWrite() bool {
 	return !r.IsBlind && !r.IsReadOnly && r.kind != kindExpiry
 }
 
-// CanRenewKey reports whether the request is a conditional write of one key, apart from the id-keys of ONCE. The leader
-// may evaluate it as of its arrival (rule R10).
+// CanRenewKey reports whether the request is a conditional write of one key, apart from the id-keys of ONCE, or a pipeline
+// of commands on one key each. The leader may evaluate it as of its arrival (rule R10).
 func (r *Request) CanRenewKey() bool {
 	idKeyCount := 0
 	for keyIndex := 0; r.hasOnce && keyIndex < len(r.Keys); keyIndex++ {
@@ -68,5 +68,5 @@ func (r *Request) CanRenewKey() bool {
 			idKeyCount++
 		}
 	}
-	return r.IsConditionalWrite() && len(r.Keys)-idKeyCount == 1
+	return r.IsConditionalWrite() && (len(r.Keys)-idKeyCount == 1 || r.hasIndependentKeys)
 }

@@ -85,7 +85,9 @@ type Request struct {
 	kind       requestKind
 	watches    []watchedKey
 	operations []operation
-	hasOnce    bool
+	// hasIndependentKeys is set for a Call with IsPipeline whose commands have one key each.
+	hasIndependentKeys bool
+	hasOnce            bool
 	// hasAutomaticIDKey makes ONCE store every failure. The Go client of release ef148fdb resends such a transaction, and
 	// a command that had stored nothing would then run after the others.
 	hasAutomaticIDKey bool

@@ -1,10 +1,6 @@
 package command
 
-import (
-	"bytes"
-
-	"github.com/leasekv/leasekv/internal/redis/protocol"
-)
+import "github.com/leasekv/leasekv/internal/redis/protocol"
 
 // SequencePosition identifies a write within a sequence: the writes of one connection and slot that the server submits again if
 // they are refused. A node that refuses one also refuses those with a higher Index, because they would otherwise overtake it.
@@ -15,12 +11,9 @@ type SequencePosition struct {
 	Index uint64
 }
 
-// ReplyLateRenewal refuses a write that arrived in time to renew its key, and would find it expired.
-var ReplyLateRenewal = EncodeTryAgain("the key expired while the command was waiting")
-
 // IsResubmittable reports whether reply refuses a write that may succeed if it is submitted again.
 func IsResubmittable(reply []byte) bool {
-	return protocol.ClassifyReply(reply) == protocol.Overloaded && !bytes.Equal(reply, ReplyLateRenewal)
+	return protocol.ClassifyReply(reply) == protocol.Overloaded && string(reply) != protocol.ReplyLateRenewal
 }
 
 // IsSequenceInterruptedBy reports whether the server may submit the request again after reply, whole or in parts.

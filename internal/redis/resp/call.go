@@ -11,7 +11,7 @@ import (
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
-// "CLIENT CALL session sequence nonce keyspace" directly follows MULTI, and gives the transaction a deduplication record.
+// "CLIENT CALL session sequence nonce keyspace [PIPELINE]" directly follows MULTI, and gives the transaction a deduplication record.
 // Earlier releases refuse CLIENT there, and so abort the transaction instead of running it without the record.
 
 const (
@@ -52,8 +52,12 @@ func (c *connection) declareCall(arguments [][]byte) error {
 	if c.transaction.call != nil || len(c.transaction.commands) > 0 {
 		return errMisplacedCall
 	}
-	if len(arguments) != callArgumentCount {
+	isPipeline := len(arguments) == callArgumentCount+1
+	if len(arguments) != callArgumentCount && !isPipeline {
 		return command.NewArityError("client|call")
+	}
+	if isPipeline && command.NormalizeOption(arguments[callArgumentCount]) != "PIPELINE" {
+		return fmt.Errorf("ERR option is '%.128s', expected PIPELINE", arguments[callArgumentCount])
 	}
 	if size := len(arguments[2]); size < minSessionIDSize || size > maxSessionIDSize {
 		return fmt.Errorf("ERR session has %d bytes, expected %d to %d random ones", size, minSessionIDSize, maxSessionIDSize)
@@ -74,6 +78,7 @@ func (c *connection) declareCall(arguments [][]byte) error {
 	}
 	c.transaction.call = &command.Call{
 		RecordKey: keyvalue.NewDeduplicationKey(c.getUserName(), arguments[2]), Sequence: numbers[0], Nonce: numbers[1], Keyspace: topology.KeyspaceID(numbers[2]),
+		IsPipeline: isPipeline,
 	}
 	return c.acknowledgeCommand(arguments)
 }

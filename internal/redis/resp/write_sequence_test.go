@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // startBatch returns a client whose writes have BulkPriority until the end of the test.
@@ -67,7 +68,7 @@ func TestLateRenewalIsNotSubmittedAgain(t *testing.T) {
 	client.sendCommands("PERSIST a")
 	renewal := site.takeRequests(t, 1)[0]
 	site.releaseRequests()
-	renewal.done(command.ReplyLateRenewal, false)
+	renewal.done([]byte(protocol.ReplyLateRenewal), false)
 	finishBatch()
 	client.expectReplies("-TRYAGAIN the key expired...")
 }

@@ -6,10 +6,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/keyvalue"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // renewalMargin is how long before its key's deadline a renewal arrives.
@@ -53,7 +55,7 @@ var renewalScenarios = []scenario{
 		s.fillWindowBeforeDeadline(4)
 		s.getNode(4).diskStalledUntil[replica.ReadQueue] = s.now + 2*time.Second
 		s.submitCommands(s.getNode(4), command.PipelinedPriority, 300, "SET {lock}:%d "+strings.Repeat("x", 2000))
-		s.requireRawReplies([]*string{s.submitLine(4, command.PipelinedPriority, "PEXPIRE lock 60000")}, string(command.ReplyLateRenewal))
+		s.requireRawReplies([]*string{s.submitLine(4, command.PipelinedPriority, "PEXPIRE lock 60000")}, protocol.ReplyLateRenewal)
 	}},
 	{"renewal-in-batch-passes-window", 3, 1, useDistantVoters, func(s *simulation) { s.runRenewalInBatch(4) }},
 	{"seal-waits-for-renewal-in-own-batch", 3, 0, useDistantVoters, func(s *simulation) { s.runRenewalInBatch(1) }},
@@ -83,6 +85,17 @@ var renewalScenarios = []scenario{
 		s.runFor(renewalMargin + 20*time.Millisecond)
 		s.requireReply(s.startTemplate(5, "SET key id NX"), nullReply)
 		s.requireReply(renewal, "+OK\r\n")
+	}},
+	{"pipeline-of-renewals-survives-slow-election", 3, 1, useScheduledWrites, func(s *simulation) {
+		s.runUntilLockMargin(3 * time.Second)
+		s.submitLine(1, command.UnpipelinedPriority, "SET {lock}:owner 1 PX 60000")
+		s.runFor(3*time.Second - renewalMargin)
+		s.crashNode(s.getNode(1))
+		s.stallMessages(1500*time.Millisecond, allNodes, allNodes, transport.RaftChannel)
+		call := &command.Call{RecordKey: keyvalue.NewDeduplicationKey("", []byte("session")), Sequence: 1, IsPipeline: true}
+		request, err := command.ParseCall(2, call, nil, [][][]byte{bytes.Fields([]byte("PERSIST lock")), bytes.Fields([]byte("PERSIST {lock}:owner"))})
+		s.requireNoError(err)
+		s.requireRawReplies([]*string{s.submitRequest(4, request, command.PipelinedPriority)}, "*2\r\n:1\r\n:1\r\n")
 	}},
 	{"new-leader-waits-for-resent-renewal", 3, 2, useDistantOrigin, func(s *simulation) {
 		s.runUntilRenewalTime()
@@ -184,7 +197,7 @@ func (s *simulation) runRenewalAfterWait(origin topology.NodeID, waitTime time.D
 	s.runFor(waitTime)
 	s.requireRawReplies([]*string{
 		s.submitRequest(origin, request, command.PipelinedPriority), s.submitLine(origin, command.PipelinedPriority, "PEXPIRE lock 60000"),
-	}, string(command.ReplyLateRenewal), ":0\r\n")
+	}, protocol.ReplyLateRenewal, ":0\r\n")
 }
 
 // submitBurstBeforeDeadline fills the window of origin burstMargin before the deadline of the key lock.
