@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -147,10 +148,14 @@ func TestWatchedTransactionReportsOnlyItsOwnConflicts(t *testing.T) {
 	require.Equal(t, []byte("102"), getValue(c.Get(ctx, key)))
 }
 
+func runUserCommand(t *testing.T, arguments ...string) {
+	output, err := exec.Command(executable, slices.Concat([]string{"user"}, arguments, []string{"--config", configPath})...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
 func connectNewUser(t *testing.T, flags string) *client.Client {
 	name := "user-" + strings.ToLower(rand.Text())
-	output, err := exec.Command(executable, append([]string{"user", "add", name, "--config", configPath}, strings.Fields(flags)...)...).CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	runUserCommand(t, append([]string{"add", name}, strings.Fields(flags)...)...)
 	return connectClient(t, client.Options{UserName: name})
 }
 
@@ -240,4 +245,28 @@ func TestUserWithRequireOnceDeletesKeysOfSeveralHashTags(t *testing.T) {
 	_, err := c.Delete(t.Context(), keys[2], createPrefix())
 	require.Error(t, err)
 	require.Equal(t, getValue(c.Get(t.Context(), keys[2])) != nil, errors.Is(err, client.ErrRefused), err)
+}
+
+func TestPipelineSplitsBatchThatExceedsALimit(t *testing.T) {
+	c, ctx, prefix := connectClient(t, client.Options{IsLowPriority: true}), t.Context(), createPrefix()
+	var sets, deletes []client.Command
+	for index := range 17 {
+		key := fmt.Sprint(prefix, index)
+		sets, deletes = append(sets, client.NewSet(key, make([]byte, 1<<20), 0)), append(deletes, client.NewDelete(key))
+	}
+	getValue(c.RunPipeline(ctx, sets...))
+	require.Equal(t, slices.Repeat([]client.Result{{Integer: 1}}, len(deletes)), getValue(c.RunPipeline(ctx, deletes...)))
+}
+
+func TestWriteOfRemovedUserIsRefused(t *testing.T) {
+	name := "user-" + strings.ToLower(rand.Text())
+	runUserCommand(t, "add", name, "--role", "read-write")
+	c, key := connectClient(t, client.Options{UserName: name}), createPrefix()
+	getValue(c.Increment(t.Context(), key, 1))
+	runUserCommand(t, "remove", name)
+	var err error
+	for err == nil {
+		err = c.Set(t.Context(), key, nil, 0)
+	}
+	require.ErrorIs(t, err, client.ErrRefused)
 }

@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -71,9 +73,13 @@ func (p *pipeline) runQueuedSlots(ctx context.Context) {
 }
 
 func (p *pipeline) runInOrder(ctx context.Context, indexes []int) {
-	for len(indexes) > 0 {
-		batch := p.selectBatch(indexes)
+	for maxLength := len(indexes); len(indexes) > 0; {
+		batch := p.selectBatch(indexes[:min(len(indexes), maxLength)])
 		results, err := p.client.runBatch(ctx, batch)
+		if len(batch) > 1 && exceedsLimit(err) { // The client cannot know the sizes of the stored values.
+			maxLength = len(batch) / 2
+			continue
+		}
 		if err != nil {
 			results = slices.Repeat([]Result{{Err: err}}, len(batch))
 		}
@@ -82,6 +88,12 @@ func (p *pipeline) runInOrder(ctx context.Context, indexes []int) {
 		}
 		indexes = indexes[len(batch):]
 	}
+}
+
+// exceedsLimit reports whether a node has refused a whole batch for its size or its work.
+func exceedsLimit(err error) bool {
+	cause, _ := errors.AsType[ServerError](err)
+	return errors.Is(err, ErrRefused) && strings.Contains(string(cause), " the limit of ")
 }
 
 // selectBatch returns the commands of a prefix of indexes that is not empty.

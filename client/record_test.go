@@ -1,13 +1,16 @@
 package client_test
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/client"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 func skipAtEarlierRelease(t *testing.T) {
@@ -46,4 +49,21 @@ func TestUserWithRequireOnceNeedsNoPatternForRecords(t *testing.T) {
 	debit := client.NewScript("return redis.call('EXISTS', KEYS[1]) + redis.call('INCR', KEYS[2])")
 	require.EqualValues(t, 2, getValue(c.RunScript(ctx, debit, []string{prefix + ":freeze", prefix + ":spent"})).Integer)
 	require.ErrorIs(t, c.Set(ctx, prefix+":freeze", nil, 0), client.ErrRefused)
+}
+
+func TestChangeStreamHasEachWriteOfAPipeline(t *testing.T) {
+	t.Parallel()
+	c, ctx, key := connectClient(t, client.Options{}), t.Context(), createPrefix()
+	cursor, errDone := getValue(c.GetCursor(ctx)), errors.New("done")
+	getValue(c.RunPipeline(ctx, client.NewIncrement(key, 1), client.NewIncrement(key, 1)))
+	var values []string
+	require.ErrorIs(t, c.FollowChanges(ctx, cursor, client.ChangeConsumer{Pattern: key, HandleChanges: func(changes []client.Change) error {
+		for _, change := range changes {
+			if values = append(values, string(change.Value)); string(change.Value) == "2" {
+				return errDone
+			}
+		}
+		return nil
+	}}), errDone)
+	assert.Equal(knownissue.ExpectFailure(t, "client-pipeline-merges-changes"), []string{"1", "2"}, values)
 }

@@ -98,7 +98,7 @@ func (c *Client) isUrgentWrite(commands []Command) bool {
 // and neither does a call that is never resent.
 func (w *writeCall) chooseDeduplication() {
 	c := w.client
-	isRequired := c.resendsAllWrites || c.requiresOnce.Load()
+	isRequired := c.resendsAllWrites && w.Reservation == nil || c.requiresOnce.Load()
 	isUseful := w.Reservation == nil && slices.ContainsFunc(w.commands, func(command Command) bool { return command.kind == kindWrite || command.idKey != "" })
 	switch w.releaseSession(); {
 	case !isRequired && !isUseful || !slices.ContainsFunc(w.commands, Command.isWrite):

@@ -160,3 +160,10 @@ func TestResendOfLargeReplyIsUncertainAtOnce(t *testing.T) {
 	require.ErrorContains(t, err, "has taken effect")
 	require.Len(t, n.attempts, 2)
 }
+
+func TestWatchedTransactionIsNotDeduplicated(t *testing.T) {
+	n := startFakeNode(t, Options{ResendsAllWrites: true}, true, func(int, string) string { return "*1\r\n:1\r\n" })
+	_, err := n.client.RunWatchedTransaction(t.Context(), []string{"k"}, func() ([]Command, error) { return []Command{NewIncrement("k", 1)}, nil })
+	require.NoError(t, err)
+	require.Equal(t, []string{"WATCH k\n", "MULTI\nINCRBY k 1\nEXEC\n"}, []string{<-n.attempts, <-n.attempts})
+}

@@ -192,9 +192,16 @@ func (l *writeLink) receiveReply(c *connection) error {
 // the following writes would have the deadline of another.
 func (l *writeLink) startReplies(first []byte) (*writeAttempt, error) {
 	l.writer.mutex.Lock()
-	defer l.writer.mutex.Unlock()
+	defer l.writer.releaseMutex()
 	if len(l.inFlight) == 0 {
 		return nil, errUnexpectedReply
+	}
+	if protocol.ClassifyReply(first) == protocol.Unauthenticated { // The node runs nothing after that reply.
+		for _, following := range l.inFlight {
+			following.sentAt = 0
+		}
+		l.writer.removeLink(l, rejectionError{decodeError(first)})
+		return nil, l.failure
 	}
 	a := l.inFlight[0]
 	if !a.followsDeadline {
