@@ -20,3 +20,6 @@ Below the limit, a dispute counts if the node has lost its bound, or if most vot
 **Cost.** If every standby is wrong, or the remaining voters disagree, no role moves, and a further crash can stop the cluster. The status names the obstacle.
 
 **Not covered.** `node replace` gives the votes to a node that has not started. A standby that is wrong by under 500 ms is accepted while an equally wrong voter hides the dispute.
+
+**The simulator** required every role to return after the faults, but half of its wrong sources stay wrong. In seed 78 the role then rightly stayed with the standby.
+The check now corrects the wrong clocks once a supervisor reports them, and still requires the return.

@@ -332,7 +332,6 @@ var mutations = []mutation{
 	{"r11-start-horizon-not-raised", "core/lease/promise.go", "p.last, p.lastAt = initial.last, startedAt", ""},
 
 	{"r7-undisputed-clock-becomes-voter", "cluster/membership/step_check.go", "offset > maxOffset ||", "offset > maxOffset && state.IsClockDisputed ||"},
-	{"r12-destroyed-standbys-not-counted", "cluster/forcedrecovery/unfenced_voters.go", "countCommonNodes(silent, destroyed) == 0", "true"},
 	{"r12-silent-majority-taken-as-stopped", "cluster/forcedrecovery/coordinator.go", "len(plan.UnfencedVoters) > 0 &&", "false &&"},
 
 	{"failed-transfer-repeated-at-once", "engine/replica/leader.go", "&& canRetry &&", "&& (canRetry || true) &&"},

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/admin/status"
@@ -145,9 +146,25 @@ func (s *simulation) checkRolesReturn() {
 		return
 	}
 	s.areClientsStopped = true
-	s.waitUntil("not-returned", 2*s.getConvergenceTimeout(), s.findReplacedSite)
+	s.waitUntil("not-returned", 2*s.getConvergenceTimeout(), func() string {
+		s.correctClocksThatBlockMoves()
+		return s.findReplacedSite()
+	})
 	s.areSupervisorsStopped = true
 	s.waitUntilServing()
+}
+
+// correctClocksThatBlockMoves follows the advice of a supervisor, because a clock fault can outlast the others. It leaves
+// correct clocks alone, so a role that such a clock keeps from returning is still a violation.
+func (s *simulation) correctClocksThatBlockMoves() {
+	if !strings.Contains(s.lastObstacle, "correct the clocks") {
+		return
+	}
+	for _, n := range s.nodes {
+		if n.sourceError = (sourceError{}); n.wallOffset.Abs() > s.clockBound {
+			n.wallOffset = 0
+		}
+	}
 }
 
 func (s *simulation) findReplacedSite() string {
