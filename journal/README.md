@@ -10,6 +10,8 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [The visibility grid and the check p99](visibility-grid.md)
 - [A coarse grid for hot keys (not adopted)](coarse-grid.md)
 - [Fast freezes](fast-freezes.md)
+- [The order of resubmitted writes](write-sequences.md)
+- [Renewals that reach the leader late](late-renewals.md)
 - [Leader sites](leader-sites.md)
 - [Placement advice](placement-advice.md)
 - [Postponed visibility](postponed-visibility.md)

@@ -1,0 +1,38 @@
+# The order of resubmitted writes
+
+**Problem.** The docs promise that no write overtakes an earlier one of its connection and slot. That order was a side effect of priorities: each queue was first in, first out for one priority,
+and three places took care that a connection's priority did not rise. An independent test of ef148fdb found [two ways](bugs/pipelined-writes-reordered.md) around them.
+
+## In the origin's window
+
+| Option | Result |
+|---|---|
+| Give the later forwards of a slot a lowered priority too | Not built. It is a fourth such place |
+| Start a write only after the waiting ones of its connection and slot, which inherit its turn | Chosen. Urgent writes and renewals already did that, each with its own loop. Now every start does |
+
+A write that is alone on its connection follows nothing. The first version derived that from the priority, which a large write loses. `TestForwardedWritesKeepPriorityAndBackpressure` failed:
+one large ordinary forward started all 400 bulk forwards of its slot. The property is now a field of its own.
+
+**Limit.** The forwards of one node count as one connection. A pipelined ordinary forward therefore starts the waiting bulk forwards of its slot from other connections, at most 512 KiB. The leader's admission still applies to them.
+A connection ID in `Forward` would avoid that, but a write behind an uncertain one must follow every connection, so it needs a second rule. Not built.
+
+## After a refusal
+
+The server resubmits a refused bulk write. If a later write of its slot has succeeded, it must either reorder them or return an error, and bulk mode promises neither.
+
+| Option | Result |
+|---|---|
+| Return the error | Safe, but `redis-cli --pipe` would report errors in every overload of a load with hash tags |
+| One transaction of each slot in progress | Safe and without errors. By calculation, one hash tag is then limited to 1,024 commands or 256 KiB for each write latency, and to one `MULTI`. Used only before cluster version 10 |
+| The leader appends a write only if its predecessor is in the log | Not built. It needs an index of the log by request, across elections, and the same again for forwards |
+| Whoever refuses a write also refuses the later ones of its sequence | Chosen, on top of the first option |
+
+The last option needs no proof. The connection alone keeps the order: it waits until all started writes of the slot are answered, and repeats only those that no later one has overtaken.
+The refusal of successors only makes the error rare. So a node keeps its refusals in memory for some seconds, and a new leader knows none.
+
+`OOM` does not interrupt a sequence, or a full cluster would answer one batch of a hash tag for each write latency. A batch that gets `OOM` while a later one of its slot succeeds is therefore not split, and all its commands get `OOM`.
+
+A rejected transaction was split by shared keys, which also reordered its commands. It is now split into single commands, or into halves if two share a key.
+That doubles the round trips of the known issue `bulk-repeated-key-hides-oom`.
+
+**Cost.** About 13 bytes in the proposal of a bulk write, and a map lookup at each hop. The throughput of a load was not measured again.
