@@ -7,7 +7,6 @@ import (
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/message"
-	"github.com/leasekv/leasekv/internal/engine/settingssync"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/residency"
 )
@@ -37,7 +36,7 @@ func (e *Engine) isConfigurationConfirmed() bool {
 // lost a change with their disk, and a peer relays only such a time.
 func (e *Engine) confirmConfiguration(majorityAnsweredAt clock.Instant) {
 	state := &e.confirmation.configuration
-	if !state.isConfirmed.Load() && !settingssync.NeedsRenewal(max(majorityAnsweredAt, e.confirmation.tracker.GetRelayedAt()), e.clock.now) {
+	if !state.isConfirmed.Load() && max(majorityAnsweredAt, e.confirmation.tracker.GetRelayedAt()) >= max(e.startedAt, 1) {
 		state.isConfirmed.Store(!slices.ContainsFunc(e.peerList, func(p *peer) bool { return p.isLive && e.hasNewerConfiguration(p) }))
 	}
 	held := state.heldReads
