@@ -8,6 +8,6 @@
 
 **Fix.** Both commands wait for a [confirmed configuration](../confirmed-configuration.md), and fail if the site's keyspaces change while they run. A request to a holder names the caller's site, rank and keyspaces, and the holder refuses an outdated one.
 
-**Tests.** `TestEnumerationWaitsForConfirmedConfiguration`, `TestHolderRefusesCallerWithOtherKeyspaces` and `TestSiteThatLeavesAKeyspaceKeepsNoPathToItsData`.
+**Tests.** `TestEnumerationWaitsForConfirmedConfiguration` and `TestHolderRefusesCallerWithOtherKeyspaces`.
 
 **Cost.** After a start, these commands wait up to 1.5 s for the voters, and then get `LOADING`.
