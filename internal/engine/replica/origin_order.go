@@ -87,7 +87,11 @@ func (r *replica) getPinnedPath() *peer {
 
 // enterPath reports whether the operation may be sent to path, which is this node for a proposal. If it is a write
 // that could overtake an uncertain one there, follows a refused one of its sequence, or has passed its deadline, it is refused.
+// checkPathResidency may also hold or refuse it.
 func (op *operation) enterPath(path *peer) bool {
+	if !op.checkPathResidency(path) {
+		return false
+	}
 	e := op.replica.engine
 	if !op.request.IsReadOnly && (e.hasDeadlinePassed(op.acceptDeadline) || e.hasDeadlinePassed(op.request.Deadline)) {
 		op.finish(replyDeadlinePassed, message.Refused)

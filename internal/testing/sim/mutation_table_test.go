@@ -42,7 +42,11 @@ var mutations = []mutation{
 	{"exclusion-stays-ready", "engine/replica/status.go", "!result.IsExcluded &&", ""},
 
 	{"keyspace-feeds-other-sites", "engine/replica/keyspace.go", "channel == transport.LeaseChannel ||", "true ||"},
-	{"keyspace-is-served-everywhere", "engine/replica/origin_operation.go", "e.checkResidency(request); err != nil", "e.checkResidency(request); false"},
+	{"keyspace-is-served-everywhere", "engine/replica/keyspace.go", "residency.CheckRequest(e.cluster, e.site, request.Keys)", "error(nil)"},
+	{"keyspace-unconfirmed-node-forwards", "engine/replica/keyspace_confirmation.go", "case e.isConfigurationConfirmed() && !e.mayHaveLeftKeyspace(path) ||", "case !e.mayHaveLeftKeyspace(path) ||"},
+	{"keyspace-neighbor-trusts-forward", "engine/replica/keyspace_confirmation.go", "case e.hasForeignKey(op.request):", "case false:"},
+	{"keyspace-forward-ignores-rank", "engine/replica/keyspace_confirmation.go", "return keyspace != nil && p != e.self &&", "return false && p != e.self &&"},
+	{"keyspace-forwarder-has-no-streams", "engine/replica/settings_confirmation.go", "if e.isKeyspaceServed.Load() &&", "if !e.isOutsideKeyspace() &&"},
 	{"keyspace-unknown-to-holder", "engine/replica/keyspace_creation.go", "s.ranks.receivedRank < e.cluster.MinServingRank", "false"},
 	{"keyspace-reservation-ignored-by-leader", "engine/replica/leader_proposal.go", "e.refuseForeignKeys(request, &outcome, &when)", ""},
 	{"keyspace-forgets-stored-ranges", "engine/replica/keyspace_creation.go", "template.stored, connectShard", "storedRanges{}, connectShard"},
