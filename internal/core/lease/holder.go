@@ -118,10 +118,9 @@ func SelectQuorum(c *rangelog.ReplicaState, node topology.NodeID, process rangel
 		q.grantDuration = self.GrantDuration
 	}
 	for pending := range c.RestrictingIntents.IterateForward() {
-		switch restriction := pending.Restriction; {
-		case restriction.Voters == nil:
+		if restriction := pending.Restriction; restriction.Voters == nil {
 			q.grantDuration = min(q.grantDuration, restriction.GrantDuration)
-		default:
+		} else {
 			// The larger majority, taken from the voters of both sets, is a majority of each.
 			q.requiredCount = max(q.requiredCount, rangelog.GetMajority(len(restriction.Voters)))
 			minQuorumSize, sharingVoters = max(minQuorumSize, rangelog.GetMinQuorumSize(restriction.Voters)), appendSharingVoters(sharingVoters, restriction.Voters)

@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
@@ -67,13 +66,14 @@ func (v *View) GetVisibleIndex(now clock.Interval) uint64 {
 // node might show by now (rule R4). The position is zero if there is none. A postponed entry with a relative expiration time
 // counts too: a read that skipped it would prove that the key lives shorter than its TTL.
 func (v *View) FindBlocker(hashes []rangelog.KeyHash, visibleIndex uint64, now clock.Interval) storage.Position {
-	for pending := range v.Intents.IterateBackward() {
+	mayBlock := func(block *rangelog.BlockSummary) bool { return block.MayBeVisible(now) && block.HasAnyHash(hashes) }
+	for pending := range v.Intents.SearchBackward(mayBlock) {
 		if pending.MayBeVisible(now) && pending.Keys.HasAnyHash(hashes) &&
 			(pending.HasRelativeExpiration || !v.IsPostponed(pending.Index, pending.Schedule, now)) {
 			return pending.Position
 		}
 	}
-	for _, pending := range slices.Backward(v.Entries[visibleIndex-v.StoredIndex:]) {
+	for pending := range rangelog.SearchEntriesBackward(v.Entries[visibleIndex-v.StoredIndex:], mayBlock) {
 		if pending.MayBeVisible(now) && pending.Keys.HasAnyHash(hashes) && (pending.HasRelativeExpiration || !v.IsPostponed(pending.Index, pending.Schedule, now)) {
 			return pending.Position
 		}

@@ -80,7 +80,8 @@ type Entry struct {
 	// Stamp has the timestamp if that is not VisibleAt. The entry is not visible before it either.
 	Stamp       Schedule
 	Keys        KeySet
-	SealedUntil int64 // Seal.Until of a SealEntry, and otherwise zero.
+	summary     *BlockSummary // Set when the entry first joins a committed log.
+	SealedUntil int64         // Seal.Until of a SealEntry, and otherwise zero.
 	ExpirationEffects
 	Writes []storage.Write
 
@@ -224,9 +225,9 @@ func DecodeEntry(position storage.Position, data []byte) (*Entry, error) {
 	return e, nil
 }
 
-// FindRecord returns the last write to key in entries.
+// FindRecord returns the last write to key in entries, which are consecutive.
 func FindRecord(entries []*Entry, key []byte, hash KeyHash) *storage.Record {
-	for _, e := range slices.Backward(entries) {
+	for e := range SearchEntriesBackward(entries, func(block *BlockSummary) bool { return containsHash(block.keyHashes, hash) }) {
 		if !e.Keys.HasHash(hash) {
 			continue
 		}

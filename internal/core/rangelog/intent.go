@@ -17,6 +17,7 @@ type Intent struct {
 	HasRelativeExpiration bool  // As in Entry.
 	Restriction           *Restriction
 	SeenAt                clock.Instant
+	summary               *BlockSummary
 }
 
 // Restriction is the effect of an unresolved membership change on this holder's lease (rule R2).

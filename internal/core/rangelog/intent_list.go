@@ -68,13 +68,15 @@ func (l *IntentList) IterateForward() iter.Seq[*Intent] {
 	}
 }
 
-// IterateBackward yields the intents by falling position.
-func (l *IntentList) IterateBackward() iter.Seq[*Intent] {
+// SearchBackward yields the intents by falling position, except for blocks that isRelevant rejects.
+func (l *IntentList) SearchBackward(isRelevant BlockFilter) iter.Seq[*Intent] {
 	return func(yield func(*Intent) bool) {
 		for runIndex := len(l.earlierRuns); runIndex >= 0; runIndex-- {
 			run := l.getRun(runIndex)
 			for index := len(run) - 1; index >= 0; index-- {
-				if !yield(&run[index]) {
+				if summary := run[index].summary; summary != nil && !isRelevant(summary) {
+					index -= blockLength - 1
+				} else if !yield(&run[index]) {
 					return
 				}
 			}
@@ -105,7 +107,7 @@ func (l *IntentList) searchPosition(position storage.Position) (runIndex, index 
 // insertIntent reports whether announced is new.
 func (l *IntentList) insertIntent(announced Intent) bool {
 	if count := len(l.lastRun); count == 0 || l.lastRun[count-1].Term == announced.Term && l.lastRun[count-1].Index < announced.Index {
-		l.lastRun = append(l.lastRun, announced)
+		l.lastRun = appendIntent(l.lastRun, announced)
 		return true
 	}
 	runIndex, index, isKnown := l.searchPosition(announced.Position)
@@ -115,9 +117,9 @@ func (l *IntentList) insertIntent(announced Intent) bool {
 	runs := l.copyRuns()
 	run := runs[runIndex]
 	if index == len(run) && run[0].Term == announced.Term {
-		runs[runIndex] = append(run, announced)
+		runs[runIndex] = appendIntent(run, announced)
 	} else {
-		runs = slices.Replace(runs, runIndex, runIndex+1, slices.Clip(run[:index]), []Intent{announced}, run[index:])
+		runs = slices.Replace(runs, runIndex, runIndex+1, slices.Clip(run[:index]), appendIntent(nil, announced), run[index:])
 	}
 	l.setRuns(runs)
 	return true

@@ -39,6 +39,16 @@ func (s *KeySet) sortHashes() {
 	}
 }
 
+func (s *KeySet) appendHashes(hashes []KeyHash) []KeyHash {
+	if s.Count > 0 {
+		hashes = append(hashes, s.first)
+	}
+	if s.rest != nil {
+		hashes = append(hashes, *s.rest...)
+	}
+	return hashes
+}
+
 func (s *KeySet) HasHash(hash KeyHash) bool {
 	return s.first == hash && s.Count > 0 || s.rest != nil && containsHash(*s.rest, hash)
 }

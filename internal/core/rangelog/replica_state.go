@@ -65,6 +65,7 @@ func (c *ReplicaState) LocatePosition(position storage.Position) lineage.Relatio
 
 // ExtendLog appends next, the following committed entry, at the local time now.
 func (c *ReplicaState) ExtendLog(next *Entry, now clock.Instant) {
+	isNew := next.Membership == nil
 	next.Membership, next.SeenAt, next.CommittedAt = c.GetCommittedMembership().applyEntry(next), now, now
 	if first := c.Intents.GetFirst(); first != nil && first.Position == next.Position {
 		next.SeenAt = first.SeenAt
@@ -73,4 +74,7 @@ func (c *ReplicaState) ExtendLog(next *Entry, now clock.Instant) {
 		c.Lineage = c.Lineage.AddTermEnd(last)
 	}
 	c.Log.AppendEntry(next)
+	if unstoredCount := int(next.Index - c.StoredIndex); isNew && unstoredCount >= blockLength {
+		summarizeEntries(c.Log.Decoded)
+	}
 }

@@ -183,7 +183,7 @@ func (v *voter) processProposals() {
 	} else if v.leaderPeer == nil && v.election.candidate != nil {
 		v.copyProposals(v.election.candidate)
 	}
-	if !v.canPropose() || v.replica.engine.isLogBacklogFull() || v.awaitBatch() {
+	if !v.canPropose() || v.replica.engine.isLogBacklogFull() || v.getEntryCapacity() <= 0 || v.awaitBatch() {
 		return
 	}
 	e := v.replica.engine
@@ -198,7 +198,7 @@ func (v *voter) processProposals() {
 	maxArrivalTime := v.admitLateRenewals()
 	v.prioritizeLateRenewals()
 	v.dropProposals(func(p *proposal) bool {
-		if stepWork >= maxStepWork {
+		if stepWork >= maxStepWork || len(batch) >= v.getEntryCapacity() {
 			v.requestStep()
 			return false
 		}

@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxIntentCount and maxIntentAge bound the intents of a range whose feed is stalled.
-	maxIntentCount = 1 << 15
+	maxIntentCount = 1 << 16
 	maxIntentAge   = 10 * time.Second
 )
 
