@@ -121,9 +121,9 @@ func (c *Client) runBatch(ctx context.Context, commands []Command) ([]Result, er
 	case !slices.ContainsFunc(commands, Command.isWrite):
 		return c.runReads(ctx, getSharedSlot(commands), commands)
 	case len(commands) > 1:
-		return c.runWriteTransaction(ctx, commands, nil)
+		return c.runWriteTransaction(ctx, commands, pipelinedCommands, nil)
 	default:
-		result, err := c.runWrite(ctx, commands, false, nil)
+		result, err := c.runWrite(ctx, commands, singleCommand, nil)
 		return []Result{result}, err
 	}
 }

@@ -32,8 +32,12 @@ func (s *session) startCall() *session {
 	return s
 }
 
-func (s *session) appendCallCommand(buffer []byte, keyspace topology.KeyspaceID) []byte {
-	return protocol.AppendCommand(buffer, "CLIENT", "CALL", s.id, strconv.FormatUint(s.sequence, 10), strconv.FormatUint(s.nonce, 10), strconv.Itoa(int(keyspace)))
+func (s *session) appendCallCommand(buffer []byte, keyspace topology.KeyspaceID, form writeForm) []byte {
+	arguments := []string{"CLIENT", "CALL", s.id, strconv.FormatUint(s.sequence, 10), strconv.FormatUint(s.nonce, 10), strconv.Itoa(int(keyspace)), "PIPELINE"}
+	if form != pipelinedCommands {
+		arguments = arguments[:len(arguments)-1]
+	}
+	return protocol.AppendCommand(buffer, arguments...)
 }
 
 // sessionPool has the idle sessions. It is safe for concurrent use.

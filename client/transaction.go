@@ -35,7 +35,7 @@ func (c *Client) watchAndRun(ctx context.Context, keys []string, prepare func() 
 	}
 	reservation, isExecuted := new(routing.Reservation), false
 	defer func() { c.writer.ReleaseReservation(reservation, isExecuted) }()
-	if _, err := c.runWrite(ctx, []Command{watch}, false, reservation); errors.Is(err, ErrUncertain) { // WATCH changes no key.
+	if _, err := c.runWrite(ctx, []Command{watch}, singleCommand, reservation); errors.Is(err, ErrUncertain) { // WATCH changes no key.
 		return nil, errors.Join(newRefusal(errors.New("no reply to WATCH")), ctx.Err())
 	} else if err != nil {
 		return nil, err
@@ -65,7 +65,7 @@ func (c *Client) runTransaction(ctx context.Context, commands []Command, watch C
 	case reservation == nil && !slices.ContainsFunc(commands, Command.isWrite):
 		results, err = c.runReadTransaction(ctx, commands)
 	default:
-		results, err = c.runWriteTransaction(ctx, commands, reservation)
+		results, err = c.runWriteTransaction(ctx, commands, atomicCommands, reservation)
 	}
 	if err != nil {
 		return nil, err
@@ -73,8 +73,8 @@ func (c *Client) runTransaction(ctx context.Context, commands []Command, watch C
 	return results, summarizeFailures(results)
 }
 
-func (c *Client) runWriteTransaction(ctx context.Context, commands []Command, reservation *routing.Reservation) ([]Result, error) {
-	result, err := c.runWrite(ctx, commands, true, reservation)
+func (c *Client) runWriteTransaction(ctx context.Context, commands []Command, form writeForm, reservation *routing.Reservation) ([]Result, error) {
+	result, err := c.runWrite(ctx, commands, form, reservation)
 	if result.IsNull {
 		return nil, newRefusal(ErrConflict)
 	}

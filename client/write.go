@@ -27,12 +27,22 @@ const (
 	maxArgumentCount = protocol.MaxArgumentCount - onceArgumentCount
 )
 
+// writeForm says how the commands of a call belong together.
+type writeForm uint8
+
+const (
+	singleCommand writeForm = iota
+	atomicCommands
+	// pipelinedCommands are sent as a transaction only to share one outcome.
+	pipelinedCommands
+)
+
 // writeCall is the routing.Operation of one command or transaction.
 type writeCall struct {
 	routing.Write
-	client        *Client
-	commands      []Command
-	isTransaction bool
+	client   *Client
+	commands []Command
+	form     writeForm
 	// These fields change only while no attempt may have run. A call has a session, ID keys, or neither.
 	session  *session
 	keyspace topology.KeyspaceID // That of the session's record.
@@ -45,8 +55,8 @@ type writeCall struct {
 	done                              chan error
 }
 
-// runWrite sends resolved commands. Unless isTransaction is set, there is only one.
-func (c *Client) runWrite(ctx context.Context, commands []Command, isTransaction bool, reservation *routing.Reservation) (Result, error) {
+// runWrite sends resolved commands. With singleCommand, there is only one.
+func (c *Client) runWrite(ctx context.Context, commands []Command, form writeForm, reservation *routing.Reservation) (Result, error) {
 	if err := ctx.Err(); err != nil {
 		return Result{}, newRefusal(err)
 	}
@@ -57,7 +67,7 @@ func (c *Client) runWrite(ctx context.Context, commands []Command, isTransaction
 		timeout = maxWriteTimeout
 	}
 	call := &writeCall{
-		client: c, commands: commands, isTransaction: isTransaction, retention: timeout + idKeyMargin, done: make(chan error, 1),
+		client: c, commands: commands, form: form, retention: timeout + idKeyMargin, done: make(chan error, 1),
 	}
 	call.Write = routing.Write{Identity: c.identity, Slot: getSharedSlot(commands), Deadline: now.Add(timeout), Operation: call, Reservation: reservation}
 	if c.refreshRecordSupport(ctx, call.Slot); ctx.Err() != nil {
@@ -81,7 +91,7 @@ func (c *Client) runWrite(ctx context.Context, commands []Command, isTransaction
 	if err := reply.Decode(call.reply); err != nil {
 		return Result{}, fmt.Errorf("%w: %w", ErrUncertain, err)
 	}
-	if call.session != nil && !isTransaction && len(reply.Elements) == 1 {
+	if call.session != nil && form == singleCommand && len(reply.Elements) == 1 {
 		reply = reply.Elements[0]
 	}
 	result := convertReply(&reply)
@@ -106,7 +116,7 @@ func (w *writeCall) chooseDeduplication() {
 		if !w.areIDKeysRefused && (c.requiresOnce.Load() || canResendWithIDKeys(w.commands)) {
 			w.idKeys = createIDKeys(w.commands)
 		}
-	case w.isTransaction || isOneSlot(w.commands[0].keys):
+	case w.form != singleCommand || isOneSlot(w.commands[0].keys):
 		w.session, w.idKeys = c.sessions.acquireSession(w.Slot).startCall(), nil
 	}
 }
@@ -121,12 +131,12 @@ func (w *writeCall) releaseSession() {
 // AppendAttempt allows a resend only under a record, or if each command has an ID key that outlasts every attempt.
 func (w *writeCall) AppendAttempt(buffer []byte, _ bool) ([]byte, routing.Encoding) {
 	encoding := routing.Encoding{CommandCount: len(w.commands)}
-	hasMulti := w.isTransaction || w.session != nil
+	hasMulti := w.form != singleCommand || w.session != nil
 	if hasMulti {
 		buffer, encoding.CommandCount = protocol.AppendCommand(buffer, "MULTI"), encoding.CommandCount+2
 	}
 	if w.session != nil {
-		buffer, encoding.CommandCount, encoding.ResendRule = w.session.appendCallCommand(buffer, w.keyspace), encoding.CommandCount+1, routing.ResendRecorded
+		buffer, encoding.CommandCount, encoding.ResendRule = w.session.appendCallCommand(buffer, w.keyspace, w.form), encoding.CommandCount+1, routing.ResendRecorded
 	} else if canResendWithIDKeys(w.commands) {
 		encoding.ResendRule = routing.ResendOnce
 	}

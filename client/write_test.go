@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"sync"
@@ -166,4 +167,12 @@ func TestWatchedTransactionIsNotDeduplicated(t *testing.T) {
 	_, err := n.client.RunWatchedTransaction(t.Context(), []string{"k"}, func() ([]Command, error) { return []Command{NewIncrement("k", 1)}, nil })
 	require.NoError(t, err)
 	require.Equal(t, []string{"WATCH k\n", "MULTI\nINCRBY k 1\nEXEC\n"}, []string{<-n.attempts, <-n.attempts})
+}
+
+func TestOnlyAPipelineWaivesAtomicity(t *testing.T) {
+	for _, form := range []writeForm{singleCommand, atomicCommands, pipelinedCommands} {
+		call := &writeCall{commands: []Command{NewDelete("a")}, form: form, session: newSession().startCall()}
+		encoded, _ := call.AppendAttempt(nil, false)
+		require.Equal(t, form == pipelinedCommands, bytes.Contains(encoded, []byte("\r\nPIPELINE\r\n")), "form %d", form)
+	}
 }

@@ -81,6 +81,14 @@ func TestOutcomeOfAWrite(t *testing.T) {
 	}
 }
 
+func TestLateRenewalIsNotResent(t *testing.T) {
+	replies := make(chan string, 2)
+	replies <- protocol.ReplyLateRenewal
+	replies <- ":0\r\n"
+	writer := startWriter(t, routingtest.StartCluster(t, func(routingtest.Request) string { return <-replies }, "a-0"), testAttemptLifetime)
+	require.ErrorIs(t, <-startWrite(writer, ResendRecorded, Write{}).done, ErrRefused)
+}
+
 func TestStoppedWriteEndsAfterTheDeadlineAtItsNode(t *testing.T) {
 	deadlines := make(chan time.Time, 1)
 	writer := startWriter(t, routingtest.StartCluster(t, func(request routingtest.Request) string {
