@@ -192,7 +192,9 @@ func (c *Client) connectChangeStream(ctx context.Context, keyspace string) (_ *c
 			return nil, errors.Join(errors.New("no node has reported the cluster's admin addresses; set Options.ConfigPath"), ctx.Err())
 		}
 	}
-	stream, err := changestream.Connect(ctx, options)
+	stream, err := changestream.ConnectWithRetries(ctx, options, func(err error) {
+		slog.WarnContext(ctx, "the change stream of leasekv waits for a node", "error", err)
+	})
 	if err != nil {
 		return nil, err
 	}

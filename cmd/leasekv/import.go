@@ -35,7 +35,7 @@ type importCommand struct {
 	Overwrites     bool                      `name:"overwrite" help:"Replace keys that exist."`
 	CheckpointPath string                    `name:"checkpoint-file" placeholder:"FILE" help:"Record the progress here, and resume from it. A complete import deletes it."`
 	Encoding       string                    `placeholder:"NAME" help:"Encoding of a file without a byte order mark, such as windows-1252 (default: UTF-8)."`
-	ExtraHeaders   *importer.ExtraHeaderMode `enum:"header,row" placeholder:"header|row" help:"How to read a CSV line below the first header that has the form of a header (default: refuse the file)."`
+	ExtraHeaders   *importer.ExtraHeaderMode `enum:"header,row" placeholder:"header|row" help:"How to read a CSV line below the first header that has the form of a header; header also ignores rows above the first (default: refuse the file)."`
 	Padding        *importer.PaddingMode     `enum:"trim,keep" placeholder:"trim|keep" help:"What to do with white space around an unquoted CSV value (default: refuse the file)."`
 	SourceCAPath   string                    `name:"source-ca" placeholder:"FILE" help:"CA certificates of a rediss:// source (default: the system's)."`
 	resultFlags

@@ -38,7 +38,9 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	checkpoint, err := c.openCheckpoint(client.GetClusterID(), client.GetCoverage().GetRegionalName())
+	checkpoint, err := c.openCheckpoint(client.GetClusterID(), client.GetCoverage().GetRegionalName(), func() (backup.KeySelection, error) {
+		return backup.LoadKeySelection(ctx, store)
+	})
 	if err != nil {
 		return fmt.Errorf("nothing was written: %w", err)
 	}

@@ -8,11 +8,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/datatools/backup"
 )
 
 // restoreSelection is what a restore writes. A run that continues another one must have the same, because it takes the
@@ -20,6 +22,8 @@ import (
 type restoreSelection struct {
 	Match    []byte `json:"match_base64"`
 	IsLatest bool   `json:"latest"`
+	// BackupKeys is empty until a run has opened the backup, and after a run of an earlier release.
+	BackupKeys backup.KeySelection `json:"backup_keys,omitempty"`
 	// Until a run has opened the backup, BackupClusterID is zero, and with IsLatest so is Time.
 	Time            changestream.Time `json:"time_ms"`
 	BackupClusterID uint64            `json:"backup_cluster_id,string"`
@@ -44,7 +48,7 @@ type restoreCheckpoint struct {
 const pendingInfix = ".pending-"
 
 // openCheckpoint returns the checkpoint of the run that this one continues, or else one without a cursor.
-func (c *restoreCommand) openCheckpoint(clusterID uint64, keyspace string) (*restoreCheckpoint, error) {
+func (c *restoreCommand) openCheckpoint(clusterID uint64, keyspace string, loadBackupKeys func() (backup.KeySelection, error)) (*restoreCheckpoint, error) {
 	requested := &restoreSelection{Match: []byte(c.Match), IsLatest: c.Time.IsZero()}
 	if !requested.IsLatest {
 		requested.Time = changestream.Time(c.Time.UnixMilli())
@@ -55,6 +59,9 @@ func (c *restoreCommand) openCheckpoint(clusterID uint64, keyspace string) (*res
 		if checkpoint.path, err = createDefaultCheckpointPath(clusterID, keyspace, c.Match); err != nil {
 			printWarning(fmt.Sprintf("without --checkpoint-file, a repeated run will undo the writes that this one skips: %v", err))
 			return checkpoint, nil
+		}
+		if checkpoint.path, err = selectDefaultPath(checkpoint.path, loadBackupKeys); err != nil {
+			return nil, err
 		}
 	}
 	recorded, err := loadCursorFile(checkpoint.path)
@@ -125,6 +132,26 @@ func createDefaultCheckpointPath(clusterID uint64, keyspace, match string) (stri
 	return filepath.Join(directory, fmt.Sprintf("restore-%s%s-%x.json", keyspace, topology.FormatID(clusterID), matchHash[:8])), nil
 }
 
+// selectDefaultPath returns a file of its own for a backup whose keys differ from those of the unfinished restore at
+// commonPath, as another --match has. Unless a restore is unfinished, nothing is read before the start is recorded.
+func selectDefaultPath(commonPath string, loadBackupKeys func() (backup.KeySelection, error)) (string, error) {
+	directory, stem := filepath.Split(strings.TrimSuffix(commonPath, ".json"))
+	if names, err := fs.Glob(os.DirFS(directory), stem+"*.json"); err != nil || len(names) == 0 {
+		return commonPath, err
+	}
+	backupKeys, err := loadBackupKeys()
+	if err != nil {
+		return "", err
+	}
+	keysHash := sha256.Sum256([]byte(backupKeys))
+	ownPath := fmt.Sprintf("%s%s-%x.json", directory, stem, keysHash[:8])
+	common, _ := loadCursorFile(commonPath) // The caller reports an error of the file that it uses.
+	if _, err := os.Stat(ownPath); err == nil || common.Restore != nil && cmp.Or(common.Restore.BackupKeys, backupKeys) != backupKeys {
+		return ownPath, nil
+	}
+	return commonPath, nil
+}
+
 // checkContinuation returns an error unless s selects what an unfinished run does. recorded is nil in a file that has only a cursor.
 func (s *restoreSelection) checkContinuation(recorded *restoreSelection) error {
 	switch {
@@ -153,9 +180,12 @@ func (c *restoreCheckpoint) recordStart(start *changestream.Cursor, currentTime 
 }
 
 // checkSource returns an error unless the backup and its time are those of the unfinished restore, if there is one.
-func (c *restoreCheckpoint) checkSource(backupClusterID uint64, restoredTime changestream.Time) error {
+func (c *restoreCheckpoint) checkSource(backupClusterID uint64, backupKeys backup.KeySelection, restoredTime changestream.Time) error {
 	if expected := c.Restore.BackupClusterID; expected != 0 && backupClusterID != expected {
 		return fmt.Errorf("the backup is of cluster %s, and that of the unfinished restore is of %s", topology.FormatID(backupClusterID), topology.FormatID(expected))
+	}
+	if expected := c.Restore.BackupKeys; expected != "" && backupKeys != expected {
+		return fmt.Errorf("the backup has %s, and that of the unfinished restore has %s", backupKeys, expected)
 	}
 	if expected := c.Restore.Time; expected != 0 && restoredTime != expected {
 		return c.newAmbiguityError(fmt.Sprintf("the backup's latest time is %v, but an unfinished restore has %v", restoredTime, expected))
@@ -163,11 +193,11 @@ func (c *restoreCheckpoint) checkSource(backupClusterID uint64, restoredTime cha
 	return nil
 }
 
-func (c *restoreCheckpoint) recordSource(backupClusterID uint64, restoredTime changestream.Time) error {
-	if err := c.checkSource(backupClusterID, restoredTime); err != nil {
+func (c *restoreCheckpoint) recordSource(backupClusterID uint64, backupKeys backup.KeySelection, restoredTime changestream.Time) error {
+	if err := c.checkSource(backupClusterID, backupKeys, restoredTime); err != nil {
 		return err
 	}
-	c.Restore.BackupClusterID, c.Restore.Time = backupClusterID, restoredTime
+	c.Restore.BackupClusterID, c.Restore.BackupKeys, c.Restore.Time = backupClusterID, backupKeys, restoredTime
 	return c.saveFile()
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/datatools/backup"
 )
 
 func TestRestoreBesideAnotherOneKeepsItsStartBeforeItWrites(t *testing.T) {
@@ -41,7 +42,7 @@ func TestPendingStartIsFoundByRecordedTimeAndWithoutOtherCheckpoint(t *testing.T
 	t.Setenv("HOME", t.TempDir())
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	other := startRestoreAt(t, time.UnixMilli(1), 100)
-	require.NoError(t, startRestoreAt(t, time.Time{}, 200).recordSource(1, 2))
+	require.NoError(t, startRestoreAt(t, time.Time{}, 200).recordSource(1, "all", 2))
 	require.EqualValues(t, 200, startRestoreAt(t, time.UnixMilli(2), 300).BeganAt)
 	require.EqualValues(t, 400, startRestoreAt(t, time.UnixMilli(3), 400).BeganAt)
 
@@ -51,7 +52,7 @@ func TestPendingStartIsFoundByRecordedTimeAndWithoutOtherCheckpoint(t *testing.T
 }
 
 func startRestoreAt(t *testing.T, restoredTime time.Time, now changestream.Time) *restoreCheckpoint {
-	checkpoint, err := (&restoreCommand{Match: "*", Time: restoredTime}).openCheckpoint(1, "")
+	checkpoint, err := (&restoreCommand{Match: "*", Time: restoredTime}).openCheckpoint(1, "", newKeysLoader("all"))
 	require.NoError(t, err)
 	require.NoError(t, checkpoint.recordStart(&changestream.Cursor{Ranges: []changestream.RangeCursor{{Index: 1}}}, now))
 	return checkpoint
@@ -63,6 +64,36 @@ func TestRestoreWithTimeDoesNotContinueOneThatRecordedNoTime(t *testing.T) {
 	first := startRestoreAt(t, time.Time{}, 100)
 	require.EqualValues(t, 200, startRestoreAt(t, time.UnixMilli(150), 200).BeganAt)
 	require.EqualValues(t, 100, startRestoreAt(t, time.Time{}, 300).BeganAt)
-	_, err := (&restoreCommand{Match: "*", Time: time.UnixMilli(150), CheckpointPath: first.path}).openCheckpoint(1, "")
+	_, err := (&restoreCommand{Match: "*", Time: time.UnixMilli(150), CheckpointPath: first.path}).openCheckpoint(1, "", newKeysLoader("all"))
 	require.ErrorContains(t, err, "the unfinished restore has no --time")
+}
+
+func newKeysLoader(keys backup.KeySelection) func() (backup.KeySelection, error) {
+	return func() (backup.KeySelection, error) { return keys, nil }
+}
+
+func TestBackupsOfDifferentKeysHaveTheirOwnCheckpoints(t *testing.T) {
+	t.Setenv("HOME", t.TempDir())
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	startRestore := func(keys backup.KeySelection, restoredTime, now changestream.Time) *restoreCheckpoint {
+		checkpoint, err := (&restoreCommand{Match: "*", Time: restoredTime.ConvertToTime()}).openCheckpoint(1, "", newKeysLoader(keys))
+		require.NoError(t, err)
+		require.NoError(t, checkpoint.recordStart(&changestream.Cursor{Ranges: []changestream.RangeCursor{{Index: 1}}}, now))
+		require.NoError(t, checkpoint.recordSource(1, keys, restoredTime))
+		require.NoError(t, checkpoint.takeOverFile())
+		return checkpoint
+	}
+	startRestore("cards", 1, 100)
+	for restoredTime := changestream.Time(1); restoredTime <= 2; restoredTime++ {
+		other := startRestore("tokens", restoredTime, 200)
+		require.EqualValues(t, 200, other.BeganAt)
+		require.NoError(t, other.removeFile())
+	}
+	startRestore("limits", 1, 300)
+	cards := startRestore("cards", 1, 400)
+	require.EqualValues(t, 100, cards.BeganAt)
+	require.NoError(t, cards.removeFile())
+	limits := startRestore("limits", 1, 500)
+	require.EqualValues(t, 300, limits.BeganAt)
+	require.ErrorContains(t, limits.checkSource(1, "tokens", 1), "that of the unfinished restore has limits")
 }

@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	probeTimeout = 5 * time.Second
+	probeTimeout              = 5 * time.Second
+	defaultUnavailableTimeout = time.Minute
 	// maxContactCount is the number of nodes of each site that Connect asks.
 	maxContactCount = 3
 )
@@ -68,7 +69,7 @@ type probeResult struct {
 
 // Connect fetches the cluster's current configuration from one of its nodes.
 func Connect(ctx context.Context, options Options) (*Client, error) {
-	options.UnavailableTimeout = cmp.Or(options.UnavailableTimeout, time.Minute)
+	options.UnavailableTimeout = cmp.Or(options.UnavailableTimeout, defaultUnavailableTimeout)
 	c := &Client{options: options}
 	first := c.findFirstNode(ctx)
 	if _, isUnknown := errors.AsType[unknownKeyspaceError](first.err); isUnknown {

@@ -1,6 +1,7 @@
 package changestream
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -18,7 +19,7 @@ var errNoServingNode = errors.New("no node serves the change stream")
 // ConnectWithRetries repeats Connect for options.UnavailableTimeout while every node is down or starting.
 // It passes the first such error to reportRetry.
 func ConnectWithRetries(ctx context.Context, options Options, reportRetry func(error)) (*Client, error) {
-	deadline := time.Now().Add(options.UnavailableTimeout)
+	deadline := time.Now().Add(cmp.Or(options.UnavailableTimeout, defaultUnavailableTimeout))
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		client, err := Connect(ctx, options)
 		if !isTransientConnectError(err) || time.Now().After(deadline) {

@@ -96,12 +96,14 @@ func (c *catalog) deleteUnreferenced(ctx context.Context, names []string) error 
 	}
 	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return isReferenced[name] })
 	// The pages go last, because listReplacedFiles needs them after an interruption.
-	for _, group := range [][]string{slices.DeleteFunc(slices.Clone(names), isPageName), selectPageNames(names)} {
-		if err := runConcurrently(ctx, len(group), transferCount, func(ctx context.Context, index int) error { return c.store.DeleteObject(ctx, group[index]) }); err != nil {
-			return err
-		}
+	if err := deleteObjects(ctx, c.store, slices.DeleteFunc(slices.Clone(names), isPageName)); err != nil {
+		return err
 	}
-	return nil
+	return deleteObjects(ctx, c.store, selectPageNames(names))
+}
+
+func deleteObjects(ctx context.Context, store objectstore.Store, names []string) error {
+	return runConcurrently(ctx, len(names), transferCount, func(ctx context.Context, index int) error { return store.DeleteObject(ctx, names[index]) })
 }
 
 func isPageName(name string) bool { return strings.HasSuffix(name, "."+pageExtension) }

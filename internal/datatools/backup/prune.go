@@ -3,13 +3,17 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/datatools/objectstore"
 )
+
+const cleanupTimeout = 10 * time.Second
 
 // Prune removes the times before cutoff, except for the latest, by merging their segments into a base segment.
 // It may run beside a CreateJob, which only appends to the catalog. An encrypted backup needs identities and recipients.
@@ -25,19 +29,31 @@ func Prune(ctx context.Context, store objectstore.Store, identities Identities, 
 		return old.buildSummary(), err
 	}
 	base, err := writeBase(ctx, objects, identities, old, point, progress)
-	if err != nil {
-		return Summary{}, err
+	if err != nil { // The files may have filled the location, so their deletion must need no write.
+		return Summary{}, errors.Join(err, deleteBaseFiles(ctx, objects))
 	}
 	progress.beginStep("deleting the old files", 0)
 	pruned, err := commitBase(ctx, objects, old, point, base)
-	if err != nil {
+	if errors.Is(err, errFenced) {
 		return Summary{}, err
+	} else if err != nil { // The commit may have taken effect, or may yet. Only a takeover decides that.
+		_, takeoverErr := takeOverPruning(ctx, newObjectWriter(store, recipients, pruneRun), identities)
+		return Summary{}, errors.Join(err, takeoverErr)
 	}
 	var oldNames []string
 	for _, reference := range old.listReferences() {
 		oldNames = append(oldNames, reference.Name)
 	}
 	return pruned.buildSummary(), pruned.deleteUnreferenced(ctx, oldNames)
+}
+
+// deleteBaseFiles deletes the data files of a run that has not tried to commit them. The next run deletes what it leaves.
+func deleteBaseFiles(ctx context.Context, objects *objectWriter) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	names, err := objects.store.ListObjects(ctx)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, objects.runID) || isPageName(name) })
+	return cmp.Or(err, deleteObjects(ctx, objects.store, names))
 }
 
 // takeOverPruning fences off the earlier runs, and deletes what they have not committed, or have replaced and not deleted.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -50,6 +51,28 @@ func TestPruneFinishesTheDeletionsOfAnInterruptedOne(t *testing.T) {
 		if firstErr == nil {
 			require.Greater(t, deletionCount, int64(3))
 			return
+		}
+	}
+}
+
+func TestFailedPruneLeavesNoUncommittedFile(t *testing.T) {
+	for writeCount := 1; ; writeCount++ {
+		cluster, store := newModelCluster(2), newMemoryStore()
+		cluster.createBackup(t, store)
+		cluster.setValues("card", "frozen")
+		cluster.createBackup(t, store)
+		store.remainingWriteCount = writeCount
+		_, err := Prune(t.Context(), store, Identities{}, Recipients{}, time.Now(), new(Progress))
+		if err == nil {
+			require.Greater(t, writeCount, 4)
+			return
+		}
+		current, err := openCheckedCatalog(t.Context(), store)
+		require.NoError(t, err)
+		names, _ := store.ListObjects(t.Context())
+		for _, name := range pruneRun.selectNames(names) {
+			require.True(t, isPageName(name) || slices.ContainsFunc(current.listReferences(), func(r objectReference) bool { return r.Name == name }),
+				"write %d has failed, and %s remains", writeCount, name)
 		}
 	}
 }

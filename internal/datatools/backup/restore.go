@@ -46,8 +46,8 @@ type RestoreJob struct {
 	// ReportStart is called when the job has begun: it replaces no write that follows beganAt, which precedes the call.
 	// A key that has expired by beganAt counts as absent.
 	ReportStart func(start *changestream.Cursor, beganAt changestream.Time) error
-	// ReportSource, if not nil, is called before the first write with the backup's cluster ID and the time that the job restores.
-	ReportSource func(clusterID uint64, restoredTime changestream.Time) error
+	// ReportSource, if not nil, is called before the first write with the backup's cluster ID and keys, and the time that the job restores.
+	ReportSource func(clusterID uint64, keys KeySelection, restoredTime changestream.Time) error
 	// ReportOutcome is called, one at a time, for each key that is skipped or rejected, or that a dry run would change.
 	ReportOutcome func(KeyOutcome) error
 	Progress      Progress
@@ -123,7 +123,7 @@ func (j *RestoreJob) restoreKeys(ctx context.Context) error {
 		return err
 	}
 	if j.ReportSource != nil {
-		if err := j.ReportSource(state.catalog.ClusterID, state.point.time); err != nil {
+		if err := j.ReportSource(state.catalog.ClusterID, state.catalog.getKeySelection(), state.point.time); err != nil {
 			return err
 		}
 	}
@@ -225,6 +225,20 @@ func (j *RestoreJob) applyPlan(ctx context.Context, plan restorePlan) (err error
 	j.report.MayOmitRenewals = !plan.state.catalog.isKnownExact(plan.state.point.time)
 	j.report.OmittedKeyspaces, j.report.FillsOnly = plan.scope.listOmittedKeyspaces(), plan.scope.fillsOnly
 	j.Progress.beginStep("restoring", plan.state.selectedCount+plan.deletionCount)
+	// The deletions go first, because a full cluster refuses the other writes.
+	if err := plan.deletions.VisitPartitions(func(key, _ []byte) error {
+		if plan.scope.isOmitted(key) {
+			return nil
+		}
+		return j.submitRecord(writer, changestream.Record{Key: key}, ActionDelete)
+	}, ctx.Err); err != nil {
+		return err
+	}
+	if !j.IsDryRun {
+		if err := writer.Flush(); err != nil {
+			return err
+		}
+	}
 	if err := plan.state.visitSelectedRecords(ctx, max(transferCount, 2*j.NodeCount), func(record changestream.Record, isLive bool) error {
 		switch {
 		case !isLive:
@@ -235,15 +249,7 @@ func (j *RestoreJob) applyPlan(ctx context.Context, plan restorePlan) (err error
 		default:
 			return j.submitRecord(writer, record, ActionReplace)
 		}
-	}); err != nil {
-		return err
-	}
-	if err := plan.deletions.VisitPartitions(func(key, _ []byte) error {
-		if plan.scope.isOmitted(key) {
-			return nil
-		}
-		return j.submitRecord(writer, changestream.Record{Key: key}, ActionDelete)
-	}, ctx.Err); err != nil || j.IsDryRun {
+	}); err != nil || j.IsDryRun {
 		return err
 	}
 	if err := writer.Flush(); err != nil {

@@ -77,6 +77,17 @@ func TestTitleOfConcatenatedFileIsNeverLoaded(t *testing.T) {
 	}
 }
 
+func TestRowAboveHeaderIsNotTakenForATitle(t *testing.T) {
+	for _, above := range []string{"card:1,frozen\n", "Cards\ncard:1,frozen\ncard:2,frozen\n", "\"card:1\",\"1\"\r\n"} {
+		requireRefusal(t, above+"key,value\na,1\nb,2\n", 1+strings.Count(above, "Cards"), "--extra-headers header")
+		requireValues(t, FileOptions{ExtraHeaders: ReadAsHeader}, above+"key,value\na,1\nb,2\n", sampleValues)
+	}
+	requireRefusal(t, strings.Repeat("alice,frozen\n", 100)+"key,value\n", maxLabelCount+1, "--extra-headers header")
+	for _, title := range []string{"Cards", "Cards,", "Cards, exported in May", "# cards,May", "Exported:,2027-01-09\nReport 7,May", "Cards,May,2027", "sep=,"} {
+		requireValues(t, FileOptions{}, title+"\nkey,value\na,1\nb,2\n", sampleValues)
+	}
+}
+
 func TestPaddedValueNeedsFlag(t *testing.T) {
 	for _, text := range []string{
 		"key,value\na,1\nb,2 \n",

@@ -50,8 +50,10 @@ type fileFormat struct {
 	// header is nil for JSON Lines, which needs none of the later fields.
 	header           *csvHeader
 	headerLineNumber int64
-	firstRowOffset   int
-	terminators      string
+	// titleLines precede the header.
+	titleLines     []string
+	firstRowOffset int
+	terminators    string
 }
 
 // detectFormat selects the format by the first line that is a JSON object or a CSV header. It consumes no text.
@@ -72,6 +74,7 @@ func detectFormat(text *bufio.Reader) (fileFormat, error) {
 		if format.header = parseHeader(strings.TrimRight(line, "\r\n")); format.header != nil || jsonObjectPattern.MatchString(line) {
 			return format, nil
 		}
+		format.titleLines = append(format.titleLines, strings.TrimRight(line, "\r\n"))
 	}
 	const expected = "expected a JSON object on each line, or CSV with a header that has the columns key and value"
 	switch content := bytes.TrimSpace(prefix); {
@@ -96,6 +99,10 @@ func (f fileFormat) openReader(text *bufio.Reader, options FileOptions) (itemRea
 	reader := &csvReader{FileOptions: options, headerLineNumber: f.headerLineNumber, lines: lines, fields: newFieldReader(lines, f.header.delimiter, false)}
 	if err := reader.setHeader(f.header, f.headerLineNumber); err != nil {
 		return nil, err
+	}
+	if index := f.header.findRowAmongTitles(f.titleLines); index >= 0 && options.ExtraHeaders != ReadAsHeader {
+		return nil, fmt.Errorf("line %d: %.64q is either a row or a title above the header in line %d; move the header to the first line, "+
+			"or pass --extra-headers header to ignore the lines above it", index+1, f.titleLines[index], f.headerLineNumber)
 	}
 	if f.headerLineNumber > 1 {
 		options.ReportWarning(fmt.Sprintf("the text above the header in line %d is ignored", f.headerLineNumber))

@@ -95,9 +95,9 @@ func (s *RedisSource) readBatches(ctx context.Context, checkpoint *Checkpoint, a
 		case resumePosition == "":
 			position.Cursors[address], position.DataVersions[address] = 0, version
 		case version == "":
-			return fmt.Errorf("the source %s may have changed since the checkpoint file: its INFO has no rdb_changes_since_last_save; %s", address, restartAdvice)
+			return fmt.Errorf("the source %s may have changed since the checkpoint file: its INFO has no rdb_changes_since_last_save, or it is a replica without total_net_repl_input_bytes; %s", address, restartAdvice)
 		case version != position.DataVersions[address]:
-			return fmt.Errorf("the source %s has been written or saved since the checkpoint file; %s", address, restartAdvice)
+			return fmt.Errorf("the source %s has been written, saved or synchronized since the checkpoint file; %s", address, restartAdvice)
 		}
 	}
 	if resumePosition == "" {
@@ -165,12 +165,17 @@ func (s *RedisSource) loadLayout(ctx context.Context) (addresses []string, layou
 		addresses = slices.Compact(slices.Sorted(slices.Values(slotOwners)))
 	}
 	layout := strings.Join(slotOwners, " ")
+	isSlotServed := make([]bool, len(slotOwners))
 	for _, address := range addresses {
-		identity, err := s.loadIdentity(ctx, address, slotOwners != nil)
+		identity, err := s.loadIdentity(ctx, address, isSlotServed)
 		if err != nil {
 			return nil, 0, newSourceError(address, err)
 		}
 		layout += fmt.Sprintln(address, s.options.DB, identity)
+	}
+	if slot := slices.Index(isSlotServed, false); slot >= 0 {
+		return nil, 0, fmt.Errorf("slot %d belongs to none of the primaries that %s names (%s); its slot map is outdated or lacks their addresses",
+			slot, s.options.Addr, strings.Join(addresses, ", "))
 	}
 	return addresses, xxh3.HashString(layout), nil
 }
@@ -202,10 +207,11 @@ func (s *RedisSource) loadSlotOwners(ctx context.Context) ([]string, error) {
 
 // loadIdentity returns a text that changes when the server restarts, fails over, gains a slot or moves a key, so also if a slot moves
 // away and back. It fails while a slot migrates, because a key can then move behind the cursors.
-func (s *RedisSource) loadIdentity(ctx context.Context, address string, isCluster bool) (identity string, _ error) {
+// It sets the elements of isSlotServed, which is empty for a standalone server, for the slots that the server itself claims.
+func (s *RedisSource) loadIdentity(ctx context.Context, address string, isSlotServed []bool) (identity string, _ error) {
 	client := s.connectToServer(address)
 	defer client.Close()
-	if isCluster {
+	if len(isSlotServed) > 0 {
 		nodes, err := client.ClusterNodes(ctx).Result()
 		statistics := client.InfoMap(ctx, "commandstats")
 		if err := cmp.Or(err, statistics.Err()); err != nil {
@@ -216,9 +222,10 @@ func (s *RedisSource) loadIdentity(ctx context.Context, address string, isCluste
 		}
 		identity = statistics.Item("Commandstats", "cmdstat_migrate")
 		for line := range strings.Lines(nodes) {
-			const flagsIndex, epochIndex = 2, 6
-			if fields := strings.Fields(line); len(fields) > epochIndex && strings.Contains(fields[flagsIndex], "myself") {
+			const flagsIndex, epochIndex, slotsIndex = 2, 6, 8
+			if fields := strings.Fields(line); len(fields) >= slotsIndex && strings.Contains(fields[flagsIndex], "myself") {
 				identity += " epoch " + fields[epochIndex]
+				markSlots(isSlotServed, fields[slotsIndex:])
 			}
 		}
 	}
@@ -228,4 +235,16 @@ func (s *RedisSource) loadIdentity(ctx context.Context, address string, isCluste
 		return "", fmt.Errorf("it is a replica with master_link_status %q, so its values may be old; import from its primary", linkStatus)
 	}
 	return fmt.Sprintln(identity, info["Server"]["run_id"], replication["master_host"], replication["master_port"], replication["master_replid2"]), err
+}
+
+// markSlots takes the intervals of CLUSTER NODES, such as "7" and "9-12".
+func markSlots(isSlotServed []bool, intervals []string) {
+	for _, interval := range intervals {
+		var first, last uint
+		if count, _ := fmt.Sscanf(interval, "%d-%d", &first, &last); count > 0 {
+			for slot := first; slot <= max(first, last) && slot < uint(len(isSlotServed)); slot++ {
+				isSlotServed[slot] = true
+			}
+		}
+	}
 }

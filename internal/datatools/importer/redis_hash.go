@@ -68,7 +68,12 @@ func (s *keyScanner) rejectExpiringFields(ctx context.Context, items []item) err
 		return err
 	}
 	for next, reply := range replies {
-		if next.err = reply.Err(); slices.ContainsFunc(reply.Val(), func(remaining int64) bool { return remaining != replyNoExpiry }) {
+		switch remainingTimes, err := reply.Result(); {
+		case err != nil && !errors.Is(err, redis.Nil):
+			next.err = err
+		case !slices.ContainsFunc(remainingTimes, func(remaining int64) bool { return remaining != replyNoKey }):
+			next.Exists = false
+		case slices.ContainsFunc(remainingTimes, func(remaining int64) bool { return remaining != replyNoExpiry }):
 			next.err = errors.New("a field of the hash has its own expiry, which is not supported, or was deleted during the import")
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -50,12 +51,22 @@ func newKeyScanner(ctx context.Context, client *redis.Client, reportWarning func
 // loadDataVersion returns a text that every write changes, or the empty string if the server has no such counter. A
 // save resets the counter, and therefore changes the text too.
 func (s *keyScanner) loadDataVersion(ctx context.Context) (string, error) {
-	info, err := s.client.InfoMap(ctx, "persistence").Result()
+	info, err := s.client.InfoMap(ctx).Result()
 	fields := info["Persistence"]
 	if fields["rdb_changes_since_last_save"] == "" {
 		return "", err
 	}
-	return fields["rdb_last_save_time"] + ":" + fields["rdb_saves"] + ":" + fields["rdb_changes_since_last_save"], nil
+	version := fields["rdb_last_save_time"] + ":" + fields["rdb_saves"] + ":" + fields["rdb_changes_since_last_save"]
+	if info["Replication"]["role"] != "slave" {
+		return version, nil
+	}
+	// A full synchronization counts no change. It is the only input of a replica that does not advance its offset equally.
+	receivedByteCount, countErr := strconv.ParseInt(info["Stats"]["total_net_repl_input_bytes"], 10, 64)
+	offset, offsetErr := strconv.ParseInt(info["Replication"]["slave_repl_offset"], 10, 64)
+	if hasCounters := countErr == nil && offsetErr == nil; !hasCounters {
+		return "", nil
+	}
+	return fmt.Sprint(version, ":", receivedByteCount-offset), nil
 }
 
 // scanPage passes the keys of one SCAN call to addBatch. It reads the sizes of the values first, to bound its memory.
@@ -107,6 +118,7 @@ func (s *keyScanner) fetchItems(ctx context.Context, keys []string, lengths []*r
 		switch length, err := lengths[index].Result(); {
 		case redis.HasErrorPrefix(err, "WRONGTYPE"):
 			replies[index].dataType = pipeline.Type(ctx, key)
+		case errors.Is(err, redis.Nil): // The hash has expired.
 		case err != nil:
 			items[index].err = err
 		case isHashLength(lengths[index]) && length > maxSourceHashMemory:
@@ -124,7 +136,7 @@ func (s *keyScanner) fetchItems(ctx context.Context, keys []string, lengths []*r
 		return nil, err
 	}
 	for index, reply := range replies {
-		if next := &items[index]; reply.dataType != nil {
+		if next := &items[index]; reply.dataType != nil && reply.dataType.Val() != "none" {
 			next.err = fmt.Errorf("the type is %q, and only strings and hashes can be imported", reply.dataType.Val())
 		} else if reply.getValue != nil {
 			value, valueErr := reply.getValue()

@@ -32,3 +32,9 @@ func TestFieldsBesideValueAreIgnored(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []any{"1", false, []string{"fields"}}, []any{string(record.Value), record.IsHash(), unknownNames})
 }
+
+// Go, Java and .NET print an unset time so. As a deadline, it would delete the key under --overwrite.
+func TestUnsetTimeIsNoDeadline(t *testing.T) {
+	_, err := ParseExpiry("0001-01-01T00:00:00Z")
+	require.ErrorContains(t, err, "unset time")
+}

@@ -45,6 +45,20 @@ func TestImportCheckpointIsRefusedAfterChangeOfSource(t *testing.T) {
 	}
 }
 
+// The named node's slot map has one address for both primaries, as it has after a resharding that the node has missed.
+func TestImportRefusesSlotMapThatOmitsAPrimary(t *testing.T) {
+	primaries, target, ctx := startValkeyCluster(t), startOneSite(t, false), t.Context()
+	_, firstPort, _ := strings.Cut(primaries[0].Options().Addr, ":")
+	require.NoError(t, primaries[1].ConfigSet(ctx, "cluster-announce-client-port", firstPort).Err())
+	waitUntil(t, func() error {
+		if slots := primaries[0].ClusterSlots(ctx).String(); strings.Contains(slots, primaries[1].Options().Addr) { //nolint:staticcheck // The importer uses it.
+			return errors.New(slots)
+		}
+		return nil
+	})
+	startDataCommand(t, target, "", "import", "redis://"+primaries[0].Options().Addr).requireFailure(t, "belongs to none of the primaries")
+}
+
 func TestImportRefusesReplicaWithoutItsPrimary(t *testing.T) {
 	target, port := startOneSite(t, false), findFreePorts(t, 2)
 	var servers []*redis.Client

@@ -1,16 +1,32 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/client"
 	"github.com/leasekv/leasekv/internal/dev/devcluster"
 )
+
+func TestGoFollowerWaitsForANodeAtItsStart(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := startOneSite(t, false), t.Context()
+	reader := connectGoClient(t, cluster, "a")
+	var cursor client.Cursor
+	waitUntil(t, func() (err error) { cursor, err = reader.GetCursor(ctx); return err })
+	for _, node := range cluster.Nodes {
+		require.NoError(t, cluster.StopNode(ctx, node.Name))
+	}
+	shortContext, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	require.ErrorIs(t, reader.FollowChanges(shortContext, cursor, client.ChangeConsumer{HandleChanges: func([]client.Change) error { return nil }}), context.DeadlineExceeded)
+}
 
 func TestGoCursorReportsChangedKeyPatternsOnce(t *testing.T) {
 	t.Parallel()
