@@ -48,6 +48,7 @@ var mutations = []mutation{
 	{"keyspace-forward-ignores-rank", "engine/replica/keyspace_confirmation.go", "return keyspace != nil && p != e.self &&", "return false && p != e.self &&"},
 	{"keyspace-forwarder-has-no-streams", "engine/replica/settings_confirmation.go", "if e.isKeyspaceServed.Load() &&", "if !e.isOutsideKeyspace() &&"},
 	{"keyspace-unknown-to-holder", "engine/replica/keyspace_creation.go", "s.ranks.receivedRank < e.cluster.MinServingRank", "false"},
+	{"restore-fence-ignores-keyspace", "redis/command/unchanged_keyspace.go", "hasKeyspace && string(named) != name", "hasKeyspace && len(named) == 0"},
 	{"keyspace-reservation-ignored-by-leader", "engine/replica/leader_proposal.go", "e.refuseForeignKeys(request, &outcome, &when)", ""},
 	{"keyspace-forgets-stored-ranges", "engine/replica/keyspace_creation.go", "template.stored, connectShard", "storedRanges{}, connectShard"},
 	{"keyspace-confirms-global-users", "engine/replica/settings_confirmation.go", "s.SelectKeyspace(topology.GlobalKeyspace).findBestConfirmation()", "s.findBestConfirmation()"},
