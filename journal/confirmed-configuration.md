@@ -24,7 +24,7 @@ None of these was built or measured.
 | Option | Why not |
 |---|---|
 | Confirm by the global voters | A cut-off region could not restart |
-| Hold commands for the site's other nodes too | An isolated node would lose the path through its neighbor. Instead, the neighbor checks the keys again: it used to propose a forwarded regional key to the global leader |
+| Hold commands for the site's other nodes too | An isolated node would lose the path through its neighbor. Instead, the neighbor checks the keys again: without a copy, it used to pass a regional read on to the global voters |
 | Confirm before replication too | After a forced recovery, the surviving voter must copy its ranges to new voters before they can confirm anything |
 | Locate a request's keys again at each attempt | The router has only encoded commands, and the Go client must not import the command table. A request that is older than a keyspace goes only to sites that serve that keyspace |
 | Put the number of known keyspaces in the slot | The proxy orders requests by slot, so each new keyspace would reorder global keys. A session instead finishes its requests when it sees a new keyspace |

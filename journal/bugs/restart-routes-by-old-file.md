@@ -4,7 +4,7 @@
 
 **Symptom.** A node with an empty disk forwarded a keyspace's commands to the global voters, and one that had missed `keyspace set` to a removed voter. A proxy sent about 3,000 commands to a fallback site outside the keyspace in the 0.45 s after its first login.
 
-**Cause.** Both routed by the file of their start. A peer that had never answered counted as live, and the proxy asked for routes only at its next probe. A neighbor with the current configuration also proposed such a forwarded key to the global leader.
+**Cause.** Both routed by the file of their start. A peer that had never answered counted as live, and the proxy asked for routes only at its next probe. A neighbor with the current configuration, but without a copy, also passed such a read on.
 
 **Fix.** Neither sends keys to another site without a [confirmed configuration](../confirmed-configuration.md). A node checks the keys again whenever it sends a command, and the proxy asks for the routes as a part of the first login.
 

@@ -45,6 +45,9 @@ var keyspaceConfirmationScenarios = []scenario{
 		initial := s.cluster
 		s.createKeyspace()
 		s.forbidSites(1, 2, 3)
+		s.dropFeed(6) // Without a copy, the neighbor can only forward the reads again.
+		s.restoreDisk(6, newDisk(s.cluster))
+		s.runFor(s.leasePeriod)
 		s.restartWithOldConfiguration(7, newDisk(initial))
 	}},
 	{"emptied-node-has-former-keyspace-voters", 3, 3, func(chosen *settings) {
