@@ -39,7 +39,7 @@ func (s *server) createClientServer() (func() error, error) {
 		options.TLSConfig, options.Users = s.credentials.GetClientListenerConfig(), s.credentials.GetUsers()
 		options.CheckUsersConfirmed = s.checkUsersConfirmed
 	}
-	options.PrefetchKeys, options.GetUrgentKeys = s.prefetchKeys, s.getUrgentKeys
+	options.PrefetchKeys, options.GetUrgentKeys, options.AuditLog = s.prefetchKeys, s.getUrgentKeys, &s.auditLog
 	var err error
 	if s.clients, err = resp.NewServer(s, options); err != nil {
 		return nil, err
@@ -47,6 +47,14 @@ func (s *server) createClientServer() (func() error, error) {
 	s.readDelay.clients.Store(s.clients)
 	s.adminRoutes = append(s.adminRoutes, s.slotMonitor.NewHeartbeatRoute())
 	return s.slotMonitor.Start(slotmonitor.Options{Node: s, Self: s.self, NewClient: s.newNodeClient, NotifyClients: s.clients.UpdateSlotMap}), nil
+}
+
+func (s *server) recordDeniedScriptWrite(request *command.Request, origin topology.NodeID) {
+	originName := fmt.Sprint(origin)
+	if node := s.GetCluster().GetNode(origin); node != nil {
+		originName = node.Name
+	}
+	s.auditLog.RecordDeniedScriptWrite(s.logger, request, originName)
 }
 
 func (s *server) getUrgentKeys() []string {

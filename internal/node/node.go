@@ -96,6 +96,7 @@ type server struct {
 	isRemoved    atomic.Bool
 	hadClusterID bool // When this process started.
 	slotMonitor  slotmonitor.Monitor
+	auditLog     resp.AuditLog
 
 	memoryRequirement atomic.Pointer[cachedMemoryRequirement]
 }

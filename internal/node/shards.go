@@ -83,7 +83,7 @@ func (s *server) startShards() (err error) {
 		MemoryBytes: s.capacity.limits.GetScalableMemoryBytes(), CheckpointInterval: checkpointInterval, DigestInterval: digestPeriod / time.Duration(leaderRangeCount),
 		DictionarySampleCount: compression.DefaultSampleCount, UnusedDictionaryRetention: changelog.MaxRetention,
 		SiteAsymmetries: settings.Clock.SiteAsymmetries, HasDelayedReads: s.readDelay.hasDelayedReads, UsesRegionalRelays: settings.UsesRegionalRelays,
-		Clock: s.clock, Random: newRandom(), Logger: s.logger,
+		Clock: s.clock, Random: newRandom(), Logger: s.logger, ReportDeniedWrite: s.recordDeniedScriptWrite,
 		Store: limitedStore{s.store, &s.capacity}, Log: s.work.Log, DiskLedger: &s.capacity.ledger,
 		Changes: s.changes.log, IsLogRolledBack: s.log.GetVerdict() > wal.CounterMissing, IsLogCopied: s.log.IsCopy(),
 	}, s.directory.GetShardCount(), func(options *replica.Options) { s.connectShard(shards, options) })

@@ -22,6 +22,7 @@ import (
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/engine/policy"
 	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/capacity"
 )
@@ -63,6 +64,8 @@ type Options struct {
 	IsLogCopied bool
 	// HasDelayedReads is as in policy.Feedback, and safe for concurrent use.
 	HasDelayedReads func() bool
+	// ReportDeniedWrite, unless nil, is called when this node appends the entry of a request with Outcome.HasDeniedWrite.
+	ReportDeniedWrite func(request *command.Request, origin topology.NodeID)
 	// UsesRegionalRelays makes the non-voter sites near one voter share one copy of its feed. It is off by default, because a
 	// relay that stalls can then delay the reads of other sites. Set it if the voters' uplinks limit the writes; see journal/relays.md.
 	UsesRegionalRelays bool

@@ -50,6 +50,8 @@ type proposal struct {
 	hasProbedDisk bool
 	// hasUncachedScript is set while request waits for a compilation.
 	hasUncachedScript bool
+	// hasDeniedWrite is the Outcome.HasDeniedWrite of the last evaluation.
+	hasDeniedWrite bool
 	// evaluationWork is the Outcome.Work of the last evaluation, with that of the codec.
 	evaluationWork int
 	// entryExpansionBytes is by how many bytes the entry exceeded the request at its last evaluation.
@@ -263,6 +265,7 @@ func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time
 	position := v.getNextPosition(batch)
 	now, when := v.applySeals(p, records, e.scheduleWrite(v.leader, p, lead))
 	outcome, when := e.evaluateScheduled(request, records, now, when, position.Index)
+	p.hasDeniedWrite = outcome.HasDeniedWrite
 	e.refuseLateRenewal(p, records, now, &outcome, &when)
 	e.refuseForeignKeys(request, &outcome, &when)
 	v.limitGrowth(request, records, &outcome, &when)

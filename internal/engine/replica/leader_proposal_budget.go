@@ -53,6 +53,9 @@ func (v *voter) buildEntry(p *proposal, batch []*rangelog.Entry, lead time.Durat
 		work, p.entryExpansionBytes = len(next.Data)+keyWork*len(p.request.Keys)+p.evaluationWork, p.getExpansion(next)
 		p.expansionPriority = policy.GetExpansionPriority(p.entryExpansionBytes, len(next.Writes) > 0, p.request.Priority != command.UnpipelinedPriority)
 		if e.hasCapacityForExpansion(p) {
+			if p.hasDeniedWrite && e.options.ReportDeniedWrite != nil {
+				e.options.ReportDeniedWrite(p.request, p.OriginNode)
+			}
 			return next, work, nil
 		}
 	}

@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/consensus"
+	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/script"
 )
 
@@ -44,4 +46,20 @@ func TestLeaderCompilesLargeScriptOnceOutsideEngine(t *testing.T) {
 	require.Equal(t, ":101\r\n", c.awaitReply(laterReply))
 	require.Equal(t, 1, host.compilationCount)
 	require.Contains(t, c.awaitReply(origin.submitCommand([]byte("EVAL"), append(source, '('), []byte("1"), []byte("total"))), "Error compiling script")
+}
+
+func TestLeaderReportsDeniedWriteOnce(t *testing.T) {
+	c := newTestCluster(t)
+	var reportedOrigins []topology.NodeID
+	for _, n := range c.nodes {
+		n.engine.options.ReportDeniedWrite = func(_ *command.Request, origin topology.NodeID) { reportedOrigins = append(reportedOrigins, origin) }
+	}
+	origin := c.nodes[testVoterCount]
+	for _, isWritable := range []bool{true, false} {
+		request, err := command.Parse(2, [][]byte{[]byte("EVAL"), []byte("redis.pcall('DEL', KEYS[1]) redis.pcall('DEL', KEYS[1]) return 1"), []byte("1"), []byte("key")})
+		require.NoError(t, err)
+		request.RestrictScriptWrites(func([]byte) bool { return isWritable })
+		require.Equal(t, ":1\r\n", c.awaitReply(origin.submitRequest(request)))
+	}
+	require.Equal(t, []topology.NodeID{origin.id}, reportedOrigins)
 }

@@ -18,6 +18,8 @@ type Outcome struct {
 	Writes []storage.Write
 	// Work is the CPU time that the sizes of the request and of its reply do not bound, in copied bytes.
 	Work int
+	// HasDeniedWrite is set if a script tried to write a key that RestrictScriptWrites excludes, even if it caught the error.
+	HasDeniedWrite bool
 	ScriptCost
 	rangelog.ExpirationEffects
 }
@@ -64,8 +66,9 @@ type evaluation struct {
 	reply      []byte
 	work       int // See maxWork.
 
-	request    *Request // Nil for a script that a connection runs on its own records.
-	scriptCost ScriptCost
+	request        *Request // Nil for a script that a connection runs on its own records.
+	scriptCost     ScriptCost
+	hasDeniedWrite bool
 	// scriptExpiryKeyIndexes lists the keys for which a script has given a relative expiration time.
 	scriptExpiryKeyIndexes []int
 	// If isShort is set, a script that exceeds MaxShortScriptStepCount or is not compiled sets isIncomplete, which invalidates reply.
@@ -86,7 +89,7 @@ func (r *Request) Evaluate(records []storage.Record, now clock.Interval) Outcome
 func (r *Request) EvaluateEntry(records []storage.Record, now clock.Interval, entryIndex uint64) Outcome {
 	e := evaluation{entryIndex: entryIndex, now: now}
 	outcome := e.evaluateRequest(r, records)
-	outcome.Work, outcome.ScriptCost = e.work, e.scriptCost
+	outcome.Work, outcome.ScriptCost, outcome.HasDeniedWrite = e.work, e.scriptCost, e.hasDeniedWrite
 	return outcome
 }
 

@@ -128,6 +128,7 @@ func (h *scriptHost) parseCommand(o *operation, arguments [][]byte) error {
 		}
 		if spec.Flags&FlagWrite != 0 {
 			if _, isReadOnly := slices.BinarySearch(h.request.readOnlyKeyIndexes, uint64(keyIndex)); isReadOnly {
+				h.hasDeniedWrite = true
 				return ErrKeyPermission
 			}
 		}

@@ -18,7 +18,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/leasekv/leasekv/internal/base/eventloop"
-	"github.com/leasekv/leasekv/internal/cluster/audit"
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
@@ -82,6 +81,8 @@ type Options struct {
 	PrefetchKeys func(slots []topology.Slot, keys, values [][]byte)
 	// Logger receives the audit records. It defaults to slog.Default.
 	Logger *slog.Logger
+	// AuditLog defaults to a new one.
+	AuditLog *AuditLog
 	// TLSConfig, if not nil, makes every connection use TLS.
 	TLSConfig *tls.Config
 	// Users, if not nil, makes every connection authenticate.
@@ -138,12 +139,11 @@ type Server struct {
 	startTimer func(time.Duration, func()) *time.Timer
 	handshakes *handshakeLimiter
 	// rejections runs rejectConnection for at most maxRejectionCount clients at a time.
-	rejections     errgroup.Group
-	slowLog        slowLog
-	scripts        command.ScriptRegistry
-	longScripts    *semaphore.Weighted // Of those without keys.
-	keySampler     keySampler
-	auditRecorders [auditEventCount]audit.Recorder
+	rejections  errgroup.Group
+	slowLog     slowLog
+	scripts     command.ScriptRegistry
+	longScripts *semaphore.Weighted // Of those without keys.
+	keySampler  keySampler
 	// These count the connections that have queued writes, and waiting reads.
 	writerCount, readerCount atomic.Int32
 	// connectionGroup counts the goroutines of connections and listeners. It is incremented under mutex, before shutdown.
@@ -175,6 +175,7 @@ func NewServer(backend Backend, options Options) (*Server, error) {
 	options.AuthenticationTimeout = cmp.Or(options.AuthenticationTimeout, DefaultAuthenticationTimeout)
 	options.AnswerTimeout = cmp.Or(options.AnswerTimeout, protocol.AnswerTimeout-100*time.Millisecond)
 	options.WatchRenewalInterval = cmp.Or(options.WatchRenewalInterval, 15*time.Second)
+	options.AuditLog = cmp.Or(options.AuditLog, new(AuditLog))
 	server := &Server{
 		handshakes:   newHandshakeLimiter(),
 		longScripts:  semaphore.NewWeighted(1),

@@ -8,9 +8,9 @@ func (s *Server) GetStatistics() status.Clients {
 	defer s.mutex.Unlock()
 	result := status.Clients{
 		ClientConnections: len(s.connections), MaxClientConnections: s.options.MaxConnections, ClientMemoryBytes: s.memory.used.Load(),
-		AcceptedConnectionCount: uint64(s.lastConnectionID), RejectedConnectionCount: s.auditRecorders[rejectedConnectionEvent].GetEventCount(),
-		LoginCount: s.auditRecorders[loginEvent].GetEventCount(), FailedLoginCount: s.auditRecorders[failedLoginEvent].GetEventCount(),
-		ClientCommandCount: s.closedCommandCount, DeniedCommandCount: s.auditRecorders[deniedCommandEvent].GetEventCount(),
+		AcceptedConnectionCount: uint64(s.lastConnectionID), RejectedConnectionCount: s.options.AuditLog.getEventCount(rejectedConnectionEvent),
+		LoginCount: s.options.AuditLog.getEventCount(loginEvent), FailedLoginCount: s.options.AuditLog.getEventCount(failedLoginEvent),
+		ClientCommandCount: s.closedCommandCount, DeniedCommandCount: s.options.AuditLog.getEventCount(deniedCommandEvent),
 	}
 	for client := range s.connections {
 		if result.ClientCommandCount += client.commandCount.Load(); client.pipeline.isBusy.Load() {
