@@ -13,8 +13,9 @@ and three places took care that a connection's priority did not rise. An indepen
 A write that is alone on its connection follows nothing. The first version derived that from the priority, which a large write loses. `TestForwardedWritesKeepPriorityAndBackpressure` failed:
 one large ordinary forward started all 400 bulk forwards of its slot. The property is now a field of its own.
 
-**Limit.** The forwards of one node count as one connection. A pipelined ordinary forward therefore starts the waiting bulk forwards of its slot from other connections, at most 512 KiB. The leader's admission still applies to them.
-A connection ID in `Forward` would avoid that, but a write behind an uncertain one must follow every connection, so it needs a second rule. Not built.
+The forwards of one node count as one connection. At first an ordinary forward therefore also started the waiting bulk forwards of its slot, whoever had sent them, which looked harmless.
+The simulator's loads, which share one connection too, showed otherwise: a bulk load raised the p50 of ordinary writes from 510 to 794 ms (`TestBulkLoadDelaysNoOtherWrite`).
+Now the sender flags the forwards that must follow lower priorities: those behind an uncertain write of their key, or behind a waiting bulk forward of their own connection.
 
 ## After a refusal
 
@@ -35,4 +36,4 @@ The refusal of successors only makes the error rare. So a node keeps its refusal
 A rejected transaction was split by shared keys, which also reordered its commands. It is now split into single commands, or into halves if two share a key.
 That doubles the round trips of the known issue `bulk-repeated-key-hides-oom`.
 
-**Cost.** About 13 bytes in the proposal of a bulk write, and a map lookup at each hop. The throughput of a load was not measured again.
+**Cost.** About 14 bytes in the proposal of a bulk write, and a map lookup at each hop. The throughput of a load was not measured again.

@@ -74,23 +74,25 @@ type Submission struct {
 	WaitTime time.Duration
 	// SequenceID and SequenceIndex are a command.SequencePosition.
 	SequenceID, SequenceIndex uint64
+	// FollowsLowerPriorities keeps a Forward behind all earlier ones of its slot, and not only those of its priority or a higher one.
+	FollowsLowerPriorities bool
 }
 
-const maxSubmissionSize = 1 + 3*binary.MaxVarintLen64
+const maxSubmissionSize = 2 + 3*binary.MaxVarintLen64
 
 // appendTo omits the zero value. Any other begins with a true flag.
 func (m Submission) appendTo(buffer []byte) []byte {
 	if m == (Submission{}) {
 		return buffer
 	}
-	return wire.AppendUvarints(buffer, wire.EncodeBool(true), field.EncodeDuration(m.WaitTime), m.SequenceID, m.SequenceIndex)
+	return wire.AppendUvarints(buffer, wire.EncodeBool(true), field.EncodeDuration(m.WaitTime), m.SequenceID, m.SequenceIndex, wire.EncodeBool(m.FollowsLowerPriorities))
 }
 
 func readSubmission(r *wire.Reader) Submission {
 	if !r.HasMore() || !r.ReadBool() {
 		return Submission{}
 	}
-	return Submission{field.ReadDuration(r), r.ReadUvarint(), r.ReadUvarint()}
+	return Submission{field.ReadDuration(r), r.ReadUvarint(), r.ReadUvarint(), r.ReadBool()}
 }
 
 // Proposal is a client write on its way from its origin into the log (rule R5).

@@ -228,7 +228,7 @@ func (r *replica) receiveForward(from *peer, forward message.Forward, request *c
 	}
 	if from.hasReceivedPredecessor(forward.Origin, forward.Sequence, forward.OldestPredecessor) {
 		op := e.newOperation(request, forward.Hop, min(forward.Timeout, clientTimeout), sendReply)
-		op.sender, op.waitTime = from, forward.Submission.WaitTime
+		op.sender, op.waitTime, op.followsLowerPriorities = from, forward.Submission.WaitTime, forward.Submission.FollowsLowerPriorities
 		op.setReadTime(forward.ReadTime)
 		if op.acceptDeadline = e.decodeDeadline(forward.Deadline); op.acceptDeadline != 0 {
 			if e.origin.receivedForwards == nil {

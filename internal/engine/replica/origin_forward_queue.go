@@ -12,15 +12,26 @@ import (
 func (op *operation) awaitRemoteAdmission() {
 	if op.needsEntry && op.request.Priority.IsBulk() {
 		op.isQueuedRemotely = true
-		op.request.ReportQueued(1)
+		op.countRemotelyQueued(1)
 	}
 }
 
 func (op *operation) endRemoteQueueing() {
 	if op.isQueuedRemotely {
 		op.isQueuedRemotely = false
-		op.request.ReportQueued(-1)
+		op.countRemotelyQueued(-1)
 	}
+}
+
+func (op *operation) countRemotelyQueued(delta int) {
+	origin, id := &op.replica.engine.origin, op.getStreamID(op.request.Priority)
+	if origin.remotelyQueuedCounts == nil {
+		origin.remotelyQueuedCounts = map[streamID]int{}
+	}
+	if origin.remotelyQueuedCounts[id] += delta; origin.remotelyQueuedCounts[id] == 0 {
+		delete(origin.remotelyQueuedCounts, id)
+	}
+	op.request.ReportQueued(delta)
 }
 
 // reportImmediateAdmission tells the sender of a forward that the write does not wait here.

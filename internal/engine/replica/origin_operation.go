@@ -64,6 +64,10 @@ type operation struct {
 	window      *writeWindow               // In which the write is counted.
 	ticket      *policy.Ticket[*operation] // Nil unless it has waited for that window.
 	isUrgent    bool                       // Cleared if it exceeds the reserved rate.
+	stream      *writeStream               // Of ticket.
+	windowIndex uint64                     // It increases in the order of arrival at a window.
+	// followsLowerPriorities is set if the write follows those of every priority in its streams. See iterateFollowedStreams.
+	followsLowerPriorities bool
 	// isUnpipelined is set if the write follows no other, even if its size has lowered its priority.
 	isUnpipelined bool
 	// isLoadingRecords is set while checkQueuedRenewal does not know whether its key expires soon.
@@ -107,7 +111,9 @@ type originState struct {
 	// receivedForwards has the writes in progress whose deadline their sender may renew.
 	receivedForwards map[rangelog.RequestID]*operation
 	uncertainWrites  map[rangelog.KeyHash]uncertainWrite
-	forwardRefusals  recentMap[forwardPath, forwardRefusal]
+	// remotelyQueuedCounts counts the operations with isQueuedRemotely.
+	remotelyQueuedCounts map[streamID]int
+	forwardRefusals      recentMap[forwardPath, forwardRefusal]
 	// refusedIndexes has the lowest Index that was refused, by the ID of a command.SequencePosition.
 	refusedIndexes recentMap[uint64, uint64]
 
@@ -155,7 +161,7 @@ func (e *Engine) newOperation(request *command.Request, source message.Hop, time
 		op.waitTime = max(e.clock.now.Sub(request.ArrivedAt), 0)
 	}
 	if op.isUrgent = request.IsUrgent; source == message.FromClient { // The sender of a forward has decided.
-		op.isUrgent = e.isUrgentWrite(request)
+		op.isUrgent, op.followsLowerPriorities = e.isUrgentWrite(request), request.QueueObserver != nil
 	}
 	op.isUnpipelined = request.Priority == command.UnpipelinedPriority
 	op.lowerLargeWritePriority()

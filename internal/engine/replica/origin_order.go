@@ -54,12 +54,17 @@ func getLowerPriority(first, second command.Priority) command.Priority {
 	return order[max(slices.Index(order, first), slices.Index(order, second))]
 }
 
+func (op *operation) followsUncertainWrite() bool {
+	e := op.replica.engine
+	isUncertain := func(key []byte) bool { _, isFound := e.findUncertainWrite(key); return isFound }
+	return op.needsEntry && len(e.origin.uncertainWrites) > 0 && slices.ContainsFunc(op.request.Keys, isUncertain)
+}
+
 // encodeForwardPriority marks a write as pipelined if it must follow an uncertain one of its keys. The target then keeps it
-// behind all earlier forwards of its slot.
+// behind the earlier forwards of its slot.
 func (op *operation) encodeForwardPriority() uint64 {
-	isUncertain := func(key []byte) bool { _, isFound := op.replica.engine.findUncertainWrite(key); return isFound }
 	switch {
-	case op.isUnpipelined && op.needsEntry && slices.ContainsFunc(op.request.Keys, isUncertain):
+	case op.isUnpipelined && op.followsUncertainWrite():
 		return op.encodePriority(command.PipelinedPriority)
 	case op.isUnpipelined: // The target lowers the priority of a large write itself.
 		return op.encodePriority(command.UnpipelinedPriority)

@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/engine/policy"
 	"github.com/leasekv/leasekv/internal/redis/command"
@@ -23,27 +22,8 @@ type writeWindow struct {
 	renewals        policy.UrgentReserve          // For startQueuedRenewal, so that renewals cannot displace urgent writes.
 	checkedRenewals policy.TicketList[*operation] // Those of checkQueuedRenewal, until their loads end or are slow.
 	streams         map[streamID]*writeStream     // Those with a waiting write.
+	lastIndex       uint64                        // The last operation.windowIndex.
 	proposalDelay   proposalDelay
-}
-
-// streamID identifies writes whose order a client may rely on. All forwards of one sender count as one connection.
-type streamID struct {
-	connection command.QueueObserver
-	sender     *peer
-	slot       topology.Slot
-}
-
-// writeStream has the waiting writes of one streamID, in their order of arrival. They start in that order whatever their classes.
-type writeStream struct {
-	tickets policy.TicketList[*operation]
-	cost    policy.Cost
-}
-
-func (op *operation) getStreamID() streamID {
-	if op.sender != nil {
-		return streamID{sender: op.sender, slot: op.request.Slot}
-	}
-	return streamID{connection: op.request.QueueObserver, slot: op.request.Slot}
 }
 
 func (op *operation) getCost() policy.Cost { return policy.GetCost(op.request.GetSize()) }
@@ -77,7 +57,9 @@ func (op *operation) enterWindow() {
 		return
 	}
 	w := &r.windowPeer.window
-	if op.isUrgent = op.isUrgent && w.reserveUrgentWrite(op); op.isUrgent || !w.queue.HasWritesAhead(getFlow(op.request).Class) && w.hasCapacity(op) || w.hasUnpipelinedCapacity(op) {
+	op.windowIndex, w.lastIndex = w.lastIndex+1, w.lastIndex+1
+	op.isUrgent = op.isUrgent && w.urgent.ReserveCost(r.engine.clock.now, w.getPredecessorCost(op)+op.getCost())
+	if op.isUrgent || !w.queue.HasWritesAhead(getFlow(op.request).Class) && w.hasCapacity(op) || w.hasUnpipelinedCapacity(op) {
 		op.reportImmediateAdmission()
 		w.startPredecessors(op)
 		w.startWrite(op)
@@ -89,70 +71,35 @@ func (op *operation) enterWindow() {
 	}
 }
 
-// findStream returns the stream whose earlier writes op must follow, or nil.
-func (w *writeWindow) findStream(op *operation) *writeStream {
-	if len(w.streams) == 0 || op.isUnpipelined {
-		return nil
-	}
-	return w.streams[op.getStreamID()]
-}
-
-// startPredecessors precedes the start of op. The waiting writes that it must follow inherit its turn and its urgency.
-func (w *writeWindow) startPredecessors(op *operation) {
-	stream := w.findStream(op)
-	if stream == nil {
-		return
-	}
-	for first := stream.tickets.GetFirst(); first != nil && first.Write != op; first = stream.tickets.GetFirst() {
-		earlier := first.Write // Serving clears the ticket.
-		earlier.isUrgent = op.isUrgent
-		w.serveQueuedWrite(earlier)
-		w.startWrite(earlier)
-	}
-}
-
-// reserveUrgentWrite reports whether the reserved rate covers op and the waiting writes that it must follow.
-func (w *writeWindow) reserveUrgentWrite(op *operation) bool {
-	cost := op.getCost()
-	if stream := w.findStream(op); stream != nil {
-		cost += stream.cost
-	}
-	return w.urgent.ReserveCost(op.replica.engine.clock.now, cost)
-}
-
 func (w *writeWindow) queueWrite(op *operation) {
 	op.ticket = w.queue.AddWrite(op.replica.engine.clock.now, op, getFlow(op.request), op.request.GetSize())
-	stream := w.streams[op.getStreamID()]
+	id := op.getStreamID(op.request.Priority)
+	stream := w.streams[id]
 	if stream == nil {
 		if w.streams == nil {
 			w.streams = map[streamID]*writeStream{}
 		}
-		stream = new(writeStream)
-		w.streams[op.getStreamID()] = stream
+		stream = &writeStream{id: id}
+		w.streams[id] = stream
 	}
-	stream.tickets, stream.cost = append(stream.tickets, op.ticket), stream.cost+op.getCost()
+	op.stream, stream.tickets, stream.cost = stream, append(stream.tickets, op.ticket), stream.cost+op.getCost()
 	op.replica.windowCount++
 	op.request.ReportQueued(1)
 }
 
 func (w *writeWindow) dequeueWrite(op *operation) {
 	w.queue.RemoveTicket(op.ticket)
-	stream := w.streams[op.getStreamID()]
-	if stream.cost -= op.getCost(); stream.tickets.GetFirst() == nil {
-		delete(w.streams, op.getStreamID())
+	if op.stream.cost -= op.getCost(); op.stream.tickets.GetFirst() == nil {
+		delete(w.streams, op.stream.id)
 	}
 	op.replica.windowCount--
 	op.request.ReportQueued(-1)
 }
 
-func (w *writeWindow) serveQueuedWrite(op *operation) {
-	w.queue.ServeTicket(op.ticket)
-	w.dequeueWrite(op)
-}
-
 func (w *writeWindow) startQueuedWrite(op *operation) {
 	w.startPredecessors(op)
-	w.serveQueuedWrite(op)
+	w.queue.ServeTicket(op.ticket)
+	w.dequeueWrite(op)
 	w.startWrite(op)
 }
 

@@ -60,21 +60,8 @@ func (w *writeWindow) startQueuedRenewal(op *operation) (isStarted bool) {
 		return false
 	}
 	if isPromoted {
-		op.request.Priority = command.PipelinedPriority
+		op.request.Priority, op.followsLowerPriorities = command.PipelinedPriority, true
 	}
 	w.startQueuedWrite(op)
 	return true
-}
-
-// getPredecessorCost returns the cost of the waiting writes that op, which waits too, must follow.
-func (w *writeWindow) getPredecessorCost(op *operation) (cost policy.Cost) {
-	if stream := w.findStream(op); stream != nil {
-		for write := range stream.tickets.IterateWrites() {
-			if write == op || cost > policy.MaxUrgentCost {
-				break
-			}
-			cost += write.getCost()
-		}
-	}
-	return cost
 }

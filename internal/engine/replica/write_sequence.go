@@ -43,7 +43,7 @@ func (op *operation) getSubmission() message.Submission {
 // getForwardedSubmission adds the wait at this node, because the receiver records its own arrival.
 func (op *operation) getForwardedSubmission() message.Submission {
 	submission := op.getSubmission()
-	if submission.WaitTime != 0 {
+	if submission.FollowsLowerPriorities = op.mustFollowLowerPriorities(); submission.WaitTime != 0 {
 		submission.WaitTime += op.replica.engine.clock.now.Sub(op.arrivedAt)
 	}
 	return submission

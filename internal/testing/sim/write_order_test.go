@@ -195,10 +195,15 @@ func (s *simulation) overwriteUncertainWrite(abandoned *operation, id topology.N
 	return successor
 }
 
+// soleConnection gives requests the identity of one client's connection.
+type soleConnection struct{}
+
+func (soleConnection) AddQueuedWrites(_, _ int) {}
+
 // submitIncrement puts the write into a sequence unless index is zero.
 func (s *simulation) submitIncrement(origin topology.NodeID, priority command.Priority, index uint64) (reply *string) {
 	request := s.parseSlotCommand("INCR")
-	request.Position = command.SequencePosition{ID: min(index, 1), Index: index}
+	request.Position, request.QueueObserver = command.SequencePosition{ID: min(index, 1), Index: index}, soleConnection{}
 	return s.submitRequest(origin, request, priority)
 }
 
