@@ -51,6 +51,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [Hiding a slow node from its own site](proxy.md)
 - [One deadline for each write](write-deadline.md)
 - [Resent and abandoned writes](request-identity.md)
+- [Deduplication records](deduplication-records.md)
 - [A debit happens once](once.md)
 - [SCAN, cluster clients and WATCH](scan.md)
 - [Why nodes do not refuse clients with old slot maps](slot-map-assumptions.md)

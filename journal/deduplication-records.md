@@ -34,3 +34,12 @@ A wrong guess: the removal first skipped the records of queued proposals. No mut
 ## Measurements
 
 With 5,400 increments a second of one key, a node stored 7,581 keys after 230 s, and 13,630 at most. With ID keys it stored 930,000.
+
+Three voter sites with one CPU each took 2,100 increments a second of 100,000 keys for 45 s, from the released client and from this one, alternately:
+
+| Client | CPU seconds of the nodes | Median latency, ms | Worst p99 of a second, ms | Stored keys, with about 61,000 counters |
+|---|---|---|---|---|
+| ID keys | 47.6, 48.0, 45.0 | 502, 500, 500 | 1,034, 615, 625 | 126,000 |
+| Records | 48.3, 40.7, 47.0 | 503, 499, 500 | 1,005, 608, 740 | 67,000 |
+
+The differences in CPU and latency are within the noise of that shared machine. The cost of scanning a large index every 15 s is not measured.

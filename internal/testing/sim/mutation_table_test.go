@@ -18,6 +18,11 @@ var mutations = []mutation{
 	{"leader-sites-change-unnoticed", "engine/replica/leader_sites.go", "if isChanged &&", "if false &&"},
 	{"leader-sites-without-standby", "cluster/topology/leader_sites.go", "|| slices.Contains(leaderSites, c.FindSite(node.Site).ReplacedSite)", ""},
 
+	{"record-ignored", "redis/command/evaluate.go", "reply != nil {\n\t\t\t\treturn Outcome{Reply: reply}", "false {\nreturn Outcome{Reply: reply}"},
+	{"record-removed-early", "engine/replica/record_removal.go", ">= recordRetention;", ">= recordRetention/2;"},
+	{"record-removed-after-rewrite", "engine/replica/record_removal.go", "isRewritten[string(key)] = true", "_ = key"},
+	{"record-removal-ends-after-one-page", "engine/replica/record_removal.go", "&& position != 0 {", "&& false {"},
+
 	{"dictionary-used-without-entry", "engine/replica/compression_dictionary.go", "v.proposeData(data)", ""},
 	{"dictionary-in-log-ignored", "engine/replica/compression_dictionary.go", "if latest == nil {", "if true {"},
 	{"dictionary-deleted-while-stored", "engine/replica/compression_dictionary.go", "usage.isUsed[member.ID] ||", ""},
