@@ -108,7 +108,8 @@ func TestUrgentWriteWaitsBehindNoOrdinaryWrite(t *testing.T) {
 }
 
 func TestRetriesFollowTheirBudget(t *testing.T) {
-	const writeCount, hotSlot = 3 * maxRetryTokenCount, Slot(1)
+	const writeCount, hotSlot = maxRetryTokenCount, Slot(1)
+	const burstCount = maxRetryTokenCount / (1 + tokensPerRefusal)
 	var attemptCount atomic.Int64
 	var isOverloaded atomic.Bool
 	isOverloaded.Store(true)
@@ -123,9 +124,9 @@ func TestRetriesFollowTheirBudget(t *testing.T) {
 	for range writeCount {
 		writes = append(writes, startWrite(writer, ResendNever, Write{Slot: hotSlot}))
 	}
-	require.Eventually(t, func() bool { return attemptCount.Load() > writeCount+maxRetryTokenCount+retryTokensPerSecond }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return attemptCount.Load() > writeCount+burstCount+retryTokensPerSecond }, time.Minute, 10*time.Millisecond)
 	retryCount := float64(attemptCount.Load() - writeCount)
-	require.LessOrEqual(t, retryCount, maxRetryTokenCount+retryTokensPerSecond*time.Since(startedAt).Seconds())
+	require.LessOrEqual(t, retryCount, burstCount+retryTokensPerSecond*time.Since(startedAt).Seconds())
 	isOverloaded.Store(false)
 	for _, write := range writes {
 		require.NoError(t, <-write.done)
@@ -146,6 +147,20 @@ func TestRetriesOfSlotsTakeTurns(t *testing.T) {
 		writes = append(writes, write)
 	}
 	require.True(t, writer.admitRetry(&Write{Slot: 1, retryAt: 1, IsUrgent: true}, now))
-	writer.recordSuccess(&Write{isRetried: true}, now)
+	for range 4 {
+		writer.recordSuccess(&Write{}, now)
+	}
 	require.Equal(t, []bool{false, false, true, true}, []bool{writes[0].isRetried, writes[1].isRetried, writes[2].isRetried, writes[3].isRetried})
+}
+
+func TestRefusedWriteIsNotRetriedJustBeforeItsDeadline(t *testing.T) {
+	const refusalDelay = time.Second
+	var attemptCount atomic.Int64
+	writer := startWriter(t, routingtest.StartCluster(t, func(routingtest.Request) string {
+		attemptCount.Add(1)
+		time.Sleep(refusalDelay)
+		return "-TRYAGAIN\r\n"
+	}, "a-0"), time.Hour)
+	require.Error(t, <-startWrite(writer, ResendNever, Write{Deadline: time.Now().Add(5 * refusalDelay / 2)}).done)
+	require.LessOrEqual(t, attemptCount.Load(), int64(1))
 }

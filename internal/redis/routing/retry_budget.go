@@ -1,15 +1,13 @@
 package routing
 
-import "time"
-
 // Refused writes that were all repeated would multiply an overload, and keep it up after its cause has ended. So each round
 // of retries takes a token, or waits for one until the write's deadline (journal/retry-budget.md).
 const (
-	maxRetryTokenCount   = 2000
+	maxRetryTokenCount   = 6000
 	retryTokensPerSecond = 200
-	// A success adds tokens. That of a retry adds more than it took, so a backlog drains at a rate that doubles with each
-	// round, for as long as most retries succeed.
-	tokensPerSuccess, tokensPerSuccessfulRetry = 0.5, 2
+	// Tokens accumulate only while over about 85% of the attempts succeed. A backlog then drains at a rate that grows with
+	// each round, because the success of a retry also returns its token.
+	tokensPerSuccess, tokensPerRefusal = 0.5, 2
 )
 
 // retryBudget is that of one keyspace. The mutex of the Writer guards it.
@@ -26,15 +24,14 @@ type retryBudget struct {
 func (w *Writer) getRetryBudget(write *Write) *retryBudget {
 	budget := w.retryBudgets[write.Slot.GetKeyspace()]
 	if budget == nil {
-		budget = &retryBudget{waitingWrites: make(map[Slot][]*Write)}
+		budget = &retryBudget{refilledAt: readClock(), waitingWrites: make(map[Slot][]*Write)}
 		w.retryBudgets[write.Slot.GetKeyspace()] = budget
 	}
 	return budget
 }
 
-func (b *retryBudget) addTokens(count float64, now instant) {
-	count += retryTokensPerSecond * float64(now-b.refilledAt) / float64(time.Second)
-	b.usedTokenCount, b.refilledAt = max(b.usedTokenCount-count, 0), now
+func (b *retryBudget) addTokens(count float64) {
+	b.usedTokenCount = min(max(b.usedTokenCount-count, 0), maxRetryTokenCount)
 }
 
 func (b *retryBudget) hasToken() bool { return b.usedTokenCount+1 <= maxRetryTokenCount }
@@ -45,18 +42,24 @@ func (w *Writer) admitRetry(write *Write, now instant) bool {
 	if write.retryAt == 0 || write.IsUrgent || write.Identity.IsHighPriority || write.Identity.IsLowPriority {
 		return true
 	}
+	if write.awaitsRetryToken || !write.canRetry(now) {
+		return false
+	}
 	b := w.getRetryBudget(write)
-	if b.addTokens(0, now); len(b.waitingSlots) == 0 && b.hasToken() {
+	if b.addTokens(-tokensPerRefusal); len(b.waitingSlots) == 0 && b.hasToken() {
 		b.chargeRetry(write)
 		return true
 	}
-	if !write.awaitsRetryToken {
-		if len(b.waitingWrites[write.Slot]) == 0 {
-			b.waitingSlots = append(b.waitingSlots, write.Slot)
-		}
-		write.awaitsRetryToken, b.waitingWrites[write.Slot] = true, append(b.waitingWrites[write.Slot], write)
+	if len(b.waitingWrites[write.Slot]) == 0 {
+		b.waitingSlots = append(b.waitingSlots, write.Slot)
 	}
+	write.awaitsRetryToken, b.waitingWrites[write.Slot] = true, append(b.waitingWrites[write.Slot], write)
 	return false
+}
+
+// canRetry is false if an attempt would probably be unanswered at the deadline, and so make a refused write uncertain.
+func (write *Write) canRetry(now instant) bool {
+	return write.stopCause == nil && (write.mayHaveRun || now+2*write.refusalDelay < write.getDeadline())
 }
 
 func (b *retryBudget) chargeRetry(write *Write) {
@@ -69,9 +72,9 @@ func (w *Writer) recordSuccess(write *Write, now instant) {
 	if b := w.retryBudgets[write.Slot.GetKeyspace()]; b != nil && b.usedTokenCount > 0 {
 		count := tokensPerSuccess
 		if write.isRetried {
-			count = tokensPerSuccessfulRetry
+			count++
 		}
-		b.addTokens(count, now)
+		b.addTokens(count)
 		w.startWaitingRetries(b, now)
 	}
 }
@@ -83,7 +86,7 @@ func (w *Writer) startWaitingRetries(b *retryBudget, now instant) {
 		newest := writes[len(writes)-1]
 		writes[len(writes)-1], b.waitingSlots = nil, b.waitingSlots[1:]
 		b.setWaitingWrites(slot, writes[:len(writes)-1])
-		if newest.stopCause == nil {
+		if newest.canRetry(now) {
 			b.chargeRetry(newest)
 			w.advanceWrite(newest, now)
 		}
@@ -102,7 +105,7 @@ func (b *retryBudget) setWaitingWrites(slot Slot, writes []*Write) {
 	}
 }
 
-// maintainRetryBudgets runs periodically.
+// maintainRetryBudgets runs periodically. It spends the tokens of the elapsed time at once, so refusals cannot take them.
 func (w *Writer) maintainRetryBudgets(now instant) {
 	for _, b := range w.retryBudgets {
 		slots := b.waitingSlots
@@ -110,7 +113,8 @@ func (w *Writer) maintainRetryBudgets(now instant) {
 		for _, slot := range slots {
 			b.setWaitingWrites(slot, b.waitingWrites[slot])
 		}
-		b.addTokens(0, now)
+		b.addTokens(retryTokensPerSecond * (now - b.refilledAt).Seconds())
+		b.refilledAt = now
 		w.startWaitingRetries(b, now)
 	}
 }

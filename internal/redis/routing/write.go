@@ -16,6 +16,8 @@ import (
 const (
 	minWriteRetryDelay = 100 * time.Millisecond
 	maxWriteRetryDelay = time.Second
+	// maxRefusalDelay is the longest wait in a node's queue. A later refusal is due to an outage, which a retry may outlast.
+	maxRefusalDelay = 1500 * time.Millisecond
 )
 
 // ResendRule says what follows an attempt with an unknown outcome.
@@ -74,6 +76,8 @@ type Write struct {
 	startedAt  instant
 	// abandonedUntil is the latest deadline of an attempt that was sent, is not awaited, and could still take effect.
 	retryAt, abandonedUntil instant
+	// refusalDelay is the longest time that a node has taken to refuse an attempt.
+	refusalDelay time.Duration
 	// stopCause, once set, prevents further attempts.
 	stopCause, lastFailure      error
 	mayHaveRun                  bool
@@ -203,6 +207,7 @@ func (w *Writer) handleReply(a *writeAttempt, source *Node, reply []byte) {
 		if outcome == protocol.Uncertain && a.ResendRule == ResendNever || write.Reservation != nil || !write.mayHaveRun && string(reply) == protocol.ReplyLateRenewal {
 			write.stopAttempts(write.lastFailure)
 		} else if outcome != protocol.Unavailable {
+			write.refusalDelay = max(write.refusalDelay, min(readClock()-a.sentAt, maxRefusalDelay))
 			write.postponeRetry(readClock())
 		}
 	} else {
