@@ -108,8 +108,7 @@ func TestUrgentWriteWaitsBehindNoOrdinaryWrite(t *testing.T) {
 }
 
 func TestRetriesFollowTheirBudget(t *testing.T) {
-	const writeCount, hotSlot = maxRetryTokenCount, Slot(1)
-	const burstCount = maxRetryTokenCount / (1 + tokensPerRefusal)
+	const writeCount, burstCount = maxRetryTokenCount / 2, maxRetryTokenCount / (1 + tokensPerRefusal)
 	var attemptCount atomic.Int64
 	var isOverloaded atomic.Bool
 	isOverloaded.Store(true)
@@ -121,12 +120,13 @@ func TestRetriesFollowTheirBudget(t *testing.T) {
 	}, "a-0"), time.Hour)
 	startedAt := time.Now()
 	var writes []*testWrite
-	for range writeCount {
-		writes = append(writes, startWrite(writer, ResendNever, Write{Slot: hotSlot}))
+	for index := range writeCount {
+		writes = append(writes, startWrite(writer, ResendNever, Write{Slot: Slot(index)}))
 	}
-	require.Eventually(t, func() bool { return attemptCount.Load() > writeCount+burstCount+retryTokensPerSecond }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return attemptCount.Load() > writeCount+retryTokensPerSecond }, time.Minute, 10*time.Millisecond)
+	time.Sleep(2 * minWriteRetryDelay)
 	retryCount := float64(attemptCount.Load() - writeCount)
-	require.LessOrEqual(t, retryCount, burstCount+retryTokensPerSecond*time.Since(startedAt).Seconds())
+	require.LessOrEqual(t, retryCount, 2*burstCount+retryTokensPerSecond*time.Since(startedAt).Seconds())
 	isOverloaded.Store(false)
 	for _, write := range writes {
 		require.NoError(t, <-write.done)
@@ -143,14 +143,19 @@ func TestRetriesOfSlotsTakeTurns(t *testing.T) {
 		write := &Write{Slot: slot, retryAt: 1, state: writeFinished} // No attempt follows.
 		budget := writer.getRetryBudget(write)
 		budget.usedTokenCount, budget.refilledAt = maxRetryTokenCount, now
-		require.False(t, writer.admitRetry(write, now))
+		require.False(t, writer.admitAttempt(write, now))
 		writes = append(writes, write)
 	}
-	require.True(t, writer.admitRetry(&Write{Slot: 1, retryAt: 1, IsUrgent: true}, now))
-	for range 4 {
-		writer.recordSuccess(&Write{}, now)
+	require.True(t, writer.admitAttempt(&Write{Slot: 1, retryAt: 1, IsUrgent: true}, now))
+	require.True(t, writer.admitAttempt(&Write{Slot: 3}, now), "a new write of another slot")
+	writes = append(writes, &Write{Slot: 1, state: writeFinished})
+	require.False(t, writer.admitAttempt(writes[4], now), "a new write of a slot with waiting retries")
+	for range 2 {
+		writer.recordSuccess(&writeAttempt{write: new(Write)}, now)
 	}
-	require.Equal(t, []bool{false, false, true, true}, []bool{writes[0].isRetried, writes[1].isRetried, writes[2].isRetried, writes[3].isRetried})
+	for index, write := range writes {
+		require.Equal(t, index >= 3, write.hasUsedToken, index)
+	}
 }
 
 func TestRefusedWriteIsNotRetriedJustBeforeItsDeadline(t *testing.T) {

@@ -1,20 +1,31 @@
 package routing
 
-// Refused writes that were all repeated would multiply an overload, and keep it up after its cause has ended. So each round
-// of retries takes a token, or waits for one until the write's deadline (journal/retry-budget.md).
-const (
-	maxRetryTokenCount   = 6000
-	retryTokensPerSecond = 200
-	// Tokens accumulate only while over about 85% of the attempts succeed. A backlog then drains at a rate that grows with
-	// each round, because the success of a retry also returns its token.
-	tokensPerSuccess, tokensPerRefusal = 0.5, 2
+import (
+	"time"
+
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
+
+// A refusal costs a node much of what a write does. So repeating every refused write would multiply an overload, and keep it
+// up after its cause has ended. Each round of retries takes a token, or waits for one until the write's deadline. While
+// writes of a slot wait, its new writes do too, so the excess of a lasting overload stays in the client (journal/retry-budget.md).
+const (
+	maxRetryTokenCount   = 10000
+	retryTokensPerSecond = 500
+	// The success of an attempt also returns its own token. So the attempts in progress double with each round while all
+	// succeed, and stop growing when a sixth are refused.
+	tokensPerSuccess, tokensPerRefusal = 1, 4
+)
+
+var errNoRetryToken = protocol.Error("TRYAGAIN the client has not sent the write, because the nodes refuse other writes of its slot")
 
 // retryBudget is that of one keyspace. The mutex of the Writer guards it.
 type retryBudget struct {
-	// usedTokenCount is what the bucket lacks.
+	// usedTokenCount is what the bucket lacks. Refusals can raise it above maxRetryTokenCount until the next refill.
 	usedTokenCount float64
 	refilledAt     instant
+	// attemptDelay is that of the last answered attempt, at most maxRefusalDelay.
+	attemptDelay time.Duration
 	// The slots of waitingWrites take turns, so that a hot key delays only its own retries. Within a slot the newest write is
 	// first, because an attempt just before its deadline is likely to end as uncertain.
 	waitingWrites map[Slot][]*Write
@@ -31,24 +42,35 @@ func (w *Writer) getRetryBudget(write *Write) *retryBudget {
 }
 
 func (b *retryBudget) addTokens(count float64) {
-	b.usedTokenCount = min(max(b.usedTokenCount-count, 0), maxRetryTokenCount)
+	b.usedTokenCount = max(b.usedTokenCount-count, 0)
 }
 
 func (b *retryBudget) hasToken() bool { return b.usedTokenCount+1 <= maxRetryTokenCount }
 
-// admitRetry reports whether the next attempt of write may start. Otherwise a token will call advanceWrite. The nodes reserve
-// a rate for urgent writes, and pace bulk writes.
-func (w *Writer) admitRetry(write *Write, now instant) bool {
-	if write.retryAt == 0 || write.IsUrgent || write.Identity.IsHighPriority || write.Identity.IsLowPriority {
+// hasRetryBudget is false for urgent writes, for which the nodes reserve a rate, for bulk writes, which they pace, and for
+// a write that is never repeated.
+func (write *Write) hasRetryBudget() bool {
+	return !write.IsUrgent && !write.Identity.IsHighPriority && !write.Identity.IsLowPriority && write.Reservation == nil
+}
+
+// admitAttempt reports whether the next attempt of write may start. Otherwise a token will call advanceWrite.
+func (w *Writer) admitAttempt(write *Write, now instant) bool {
+	if !write.hasRetryBudget() {
 		return true
-	}
-	if write.awaitsRetryToken || !write.canRetry(now) {
-		return false
 	}
 	b := w.getRetryBudget(write)
-	if b.addTokens(-tokensPerRefusal); len(b.waitingSlots) == 0 && b.hasToken() {
+	if write.retryAt == 0 && (write.hasUsedToken || len(write.triedNodes) > 0 || len(b.waitingWrites[write.Slot]) == 0) {
+		return true
+	}
+	if write.awaitsRetryToken || !write.canRetry(now, write.refusalDelay) {
+		return false
+	}
+	if len(b.waitingSlots) == 0 && b.hasToken() {
 		b.chargeRetry(write)
 		return true
+	}
+	if write.lastFailure == nil {
+		write.lastFailure = errNoRetryToken
 	}
 	if len(b.waitingWrites[write.Slot]) == 0 {
 		b.waitingSlots = append(b.waitingSlots, write.Slot)
@@ -58,20 +80,32 @@ func (w *Writer) admitRetry(write *Write, now instant) bool {
 }
 
 // canRetry is false if an attempt would probably be unanswered at the deadline, and so make a refused write uncertain.
-func (write *Write) canRetry(now instant) bool {
-	return write.stopCause == nil && (write.mayHaveRun || now+2*write.refusalDelay < write.getDeadline())
+func (write *Write) canRetry(now instant, expectedDelay time.Duration) bool {
+	return write.stopCause == nil && (write.mayHaveRun || now+2*expectedDelay < write.getDeadline())
 }
 
 func (b *retryBudget) chargeRetry(write *Write) {
 	b.usedTokenCount++
-	write.retryAt, write.awaitsRetryToken, write.isRetried = 0, false, true
+	write.retryAt, write.awaitsRetryToken, write.hasUsedToken = 0, false, true
+}
+
+// recordRefusal follows a reply that shows an overload.
+func (w *Writer) recordRefusal(a *writeAttempt, now instant) {
+	if write := a.write; write.hasRetryBudget() {
+		b := w.getRetryBudget(write)
+		b.addTokens(-tokensPerRefusal)
+		b.attemptDelay = min(now-a.sentAt, maxRefusalDelay)
+		write.refusalDelay = max(write.refusalDelay, b.attemptDelay)
+	}
 }
 
 // recordSuccess follows an accepted reply.
-func (w *Writer) recordSuccess(write *Write, now instant) {
+func (w *Writer) recordSuccess(a *writeAttempt, now instant) {
+	write := a.write
 	if b := w.retryBudgets[write.Slot.GetKeyspace()]; b != nil && b.usedTokenCount > 0 {
-		count := tokensPerSuccess
-		if write.isRetried {
+		b.attemptDelay = min(now-a.sentAt, maxRefusalDelay)
+		count := float64(tokensPerSuccess)
+		if write.hasUsedToken {
 			count++
 		}
 		b.addTokens(count)
@@ -86,7 +120,7 @@ func (w *Writer) startWaitingRetries(b *retryBudget, now instant) {
 		newest := writes[len(writes)-1]
 		writes[len(writes)-1], b.waitingSlots = nil, b.waitingSlots[1:]
 		b.setWaitingWrites(slot, writes[:len(writes)-1])
-		if newest.canRetry(now) {
+		if newest.canRetry(now, max(newest.refusalDelay, b.attemptDelay)) {
 			b.chargeRetry(newest)
 			w.advanceWrite(newest, now)
 		}
@@ -113,6 +147,7 @@ func (w *Writer) maintainRetryBudgets(now instant) {
 		for _, slot := range slots {
 			b.setWaitingWrites(slot, b.waitingWrites[slot])
 		}
+		b.usedTokenCount = min(b.usedTokenCount, maxRetryTokenCount)
 		b.addTokens(retryTokensPerSecond * (now - b.refilledAt).Seconds())
 		b.refilledAt = now
 		w.startWaitingRetries(b, now)

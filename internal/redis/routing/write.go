@@ -79,9 +79,9 @@ type Write struct {
 	// refusalDelay is the longest time that a node has taken to refuse an attempt.
 	refusalDelay time.Duration
 	// stopCause, once set, prevents further attempts.
-	stopCause, lastFailure      error
-	mayHaveRun                  bool
-	awaitsRetryToken, isRetried bool
+	stopCause, lastFailure         error
+	mayHaveRun                     bool
+	awaitsRetryToken, hasUsedToken bool
 	// isDeduplicated is set if the last attempt relies on a record or ID keys.
 	isDeduplicated bool
 	state          writeState
@@ -130,7 +130,7 @@ func (w *Writer) advanceWrite(write *Write, now instant) {
 		if !write.Deadline.IsZero() {
 			w.setTimer(write, deadline-now)
 		}
-		if w.admitRetry(write, now) {
+		if w.admitAttempt(write, now) {
 			w.queueAttempt(write, now)
 		}
 	case now < write.abandonedUntil:
@@ -207,7 +207,7 @@ func (w *Writer) handleReply(a *writeAttempt, source *Node, reply []byte) {
 		if outcome == protocol.Uncertain && a.ResendRule == ResendNever || write.Reservation != nil || !write.mayHaveRun && string(reply) == protocol.ReplyLateRenewal {
 			write.stopAttempts(write.lastFailure)
 		} else if outcome != protocol.Unavailable {
-			write.refusalDelay = max(write.refusalDelay, min(readClock()-a.sentAt, maxRefusalDelay))
+			w.recordRefusal(a, readClock())
 			write.postponeRetry(readClock())
 		}
 	} else {
@@ -218,7 +218,7 @@ func (w *Writer) handleReply(a *writeAttempt, source *Node, reply []byte) {
 		w.mutex.Lock()
 		if write.state, write.retryAt, write.triedNodes = writeUnanswered, 0, write.triedNodes[:0]; isAccepted {
 			write.state = writeAnswered
-			w.recordSuccess(write, readClock())
+			w.recordSuccess(a, readClock())
 		}
 		if isAccepted && a.ResendRule == ResendRecorded {
 			write.abandonedUntil = 0
