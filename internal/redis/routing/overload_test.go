@@ -158,14 +158,10 @@ func TestRetriesOfSlotsTakeTurns(t *testing.T) {
 	}
 }
 
-func TestRefusedWriteIsNotRetriedJustBeforeItsDeadline(t *testing.T) {
-	const refusalDelay = time.Second
-	var attemptCount atomic.Int64
-	writer := startWriter(t, routingtest.StartCluster(t, func(routingtest.Request) string {
-		attemptCount.Add(1)
-		time.Sleep(refusalDelay)
-		return "-TRYAGAIN\r\n"
-	}, "a-0"), time.Hour)
-	require.Error(t, <-startWrite(writer, ResendNever, Write{Deadline: time.Now().Add(5 * refusalDelay / 2)}).done)
-	require.LessOrEqual(t, attemptCount.Load(), int64(1))
+func TestWaitingWriteGetsNoTokenJustBeforeItsDeadline(t *testing.T) {
+	budget, write := retryBudget{attemptDelay: time.Second}, &Write{Deadline: clockOrigin.Add(10 * time.Second)}
+	require.True(t, budget.isWorthToken(write, 7*time.Second))
+	require.False(t, budget.isWorthToken(write, 9*time.Second))
+	write.mayHaveRun = true
+	require.True(t, budget.isWorthToken(write, 9*time.Second), "only an attempt can end the uncertainty")
 }

@@ -15,6 +15,8 @@ const (
 	// The success of an attempt also returns its own token. So the attempts in progress double with each round while all
 	// succeed, and stop growing when a sixth are refused.
 	tokensPerSuccess, tokensPerRefusal = 1, 4
+	// maxAttemptDelay is the longest wait in a node's queue. A later reply is due to an outage, which a retry may outlast.
+	maxAttemptDelay = 1500 * time.Millisecond
 )
 
 var errNoRetryToken = protocol.Error("TRYAGAIN the client has not sent the write, because the nodes refuse other writes of its slot")
@@ -24,7 +26,7 @@ type retryBudget struct {
 	// usedTokenCount is what the bucket lacks. Refusals can raise it above maxRetryTokenCount until the next refill.
 	usedTokenCount float64
 	refilledAt     instant
-	// attemptDelay is that of the last answered attempt, at most maxRefusalDelay.
+	// attemptDelay is that of the last answered attempt, at most maxAttemptDelay.
 	attemptDelay time.Duration
 	// The slots of waitingWrites take turns, so that a hot key delays only its own retries. Within a slot the newest write is
 	// first, because an attempt just before its deadline is likely to end as uncertain.
@@ -62,7 +64,7 @@ func (w *Writer) admitAttempt(write *Write, now instant) bool {
 	if write.retryAt == 0 && (write.hasUsedToken || len(write.triedNodes) > 0 || len(b.waitingWrites[write.Slot]) == 0) {
 		return true
 	}
-	if write.awaitsRetryToken || !write.canRetry(now, write.refusalDelay) {
+	if write.awaitsRetryToken {
 		return false
 	}
 	if len(b.waitingSlots) == 0 && b.hasToken() {
@@ -79,9 +81,9 @@ func (w *Writer) admitAttempt(write *Write, now instant) bool {
 	return false
 }
 
-// canRetry is false if an attempt would probably be unanswered at the deadline, and so make a refused write uncertain.
-func (write *Write) canRetry(now instant, expectedDelay time.Duration) bool {
-	return write.stopCause == nil && (write.mayHaveRun || now+2*expectedDelay < write.getDeadline())
+// isWorthToken is false if an attempt would probably be unanswered at the deadline, and so make a refused write uncertain.
+func (b *retryBudget) isWorthToken(write *Write, now instant) bool {
+	return write.stopCause == nil && (write.mayHaveRun || now+2*b.attemptDelay < write.getDeadline())
 }
 
 func (b *retryBudget) chargeRetry(write *Write) {
@@ -94,8 +96,7 @@ func (w *Writer) recordRefusal(a *writeAttempt, now instant) {
 	if write := a.write; write.hasRetryBudget() {
 		b := w.getRetryBudget(write)
 		b.addTokens(-tokensPerRefusal)
-		b.attemptDelay = min(now-a.sentAt, maxRefusalDelay)
-		write.refusalDelay = max(write.refusalDelay, b.attemptDelay)
+		b.attemptDelay = min(now-a.sentAt, maxAttemptDelay)
 	}
 }
 
@@ -103,7 +104,7 @@ func (w *Writer) recordRefusal(a *writeAttempt, now instant) {
 func (w *Writer) recordSuccess(a *writeAttempt, now instant) {
 	write := a.write
 	if b := w.retryBudgets[write.Slot.GetKeyspace()]; b != nil && b.usedTokenCount > 0 {
-		b.attemptDelay = min(now-a.sentAt, maxRefusalDelay)
+		b.attemptDelay = min(now-a.sentAt, maxAttemptDelay)
 		count := float64(tokensPerSuccess)
 		if write.hasUsedToken {
 			count++
@@ -120,7 +121,7 @@ func (w *Writer) startWaitingRetries(b *retryBudget, now instant) {
 		newest := writes[len(writes)-1]
 		writes[len(writes)-1], b.waitingSlots = nil, b.waitingSlots[1:]
 		b.setWaitingWrites(slot, writes[:len(writes)-1])
-		if newest.canRetry(now, max(newest.refusalDelay, b.attemptDelay)) {
+		if b.isWorthToken(newest, now) {
 			b.chargeRetry(newest)
 			w.advanceWrite(newest, now)
 		}

@@ -16,8 +16,6 @@ import (
 const (
 	minWriteRetryDelay = 100 * time.Millisecond
 	maxWriteRetryDelay = time.Second
-	// maxRefusalDelay is the longest wait in a node's queue. A later refusal is due to an outage, which a retry may outlast.
-	maxRefusalDelay = 1500 * time.Millisecond
 )
 
 // ResendRule says what follows an attempt with an unknown outcome.
@@ -76,8 +74,6 @@ type Write struct {
 	startedAt  instant
 	// abandonedUntil is the latest deadline of an attempt that was sent, is not awaited, and could still take effect.
 	retryAt, abandonedUntil instant
-	// refusalDelay is the longest time that a node has taken to refuse an attempt.
-	refusalDelay time.Duration
 	// stopCause, once set, prevents further attempts.
 	stopCause, lastFailure         error
 	mayHaveRun                     bool
