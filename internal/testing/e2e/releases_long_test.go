@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,9 @@ import (
 )
 
 const (
-	previousRelease  = "b1d367f"
+	previousRelease = "ef148fdb"
+	// version8Release is the earliest from which an upgrade can be rolling.
+	version8Release  = "b1d367f"
 	statedClockFlags = "--clock stated --set clock.bound=1ms"
 	sampleKeyCount   = 200
 	sampleExpiresAt  = 4102444800000
@@ -106,28 +109,28 @@ func (d runningDeployment) requireSamples(t *testing.T) {
 }
 
 func TestDataOfEveryReleaseOpensAfterAFullStop(t *testing.T) {
-	for _, release := range []string{"35cd99b", "5fa2a26", "15a9483", previousRelease} {
+	for _, release := range []string{"35cd99b", "5fa2a26", "15a9483", version8Release, previousRelease} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			d := newSecureDeploymentOf(t, buildRelease(t, release), statedClockFlags).startCluster(t)
 			writeSamples(t, d.connectApplication(t, "london-0"))
-			d.upgradeWithFullStop(t)
+			d.upgradeWithFullStop(t, cmp.Or(map[string]int{previousRelease: 9}[release], 8))
 		})
 	}
 }
 
-func (d runningDeployment) upgradeWithFullStop(t *testing.T) {
+func (d runningDeployment) upgradeWithFullStop(t *testing.T, expectedVersion int) {
 	d.stopNode(t, "london-0")
 	d.signalNodes(t, syscall.SIGKILL, "sydney-0", "tokyo-0")
 	d.executable = executable
 	d.restartNodes(t, "london-0", "sydney-0", "tokyo-0")
 	d.waitUntilReady(t)
 	d.requireSamples(t)
-	require.Equal(t, "8\n", d.runTool(t, "config get cluster_version"))
+	require.Equal(t, fmt.Sprintln(expectedVersion), d.runTool(t, "config get cluster_version"))
 	d.runTool(t, "user remove edge-reader")
 	d.runTool(t, "backup create --to backup")
 	d.runTool(t, "upgrade finish")
-	require.Equal(t, "9\n", d.runTool(t, "config get cluster_version"))
+	require.Equal(t, "10\n", d.runTool(t, "config get cluster_version"))
 	setValue(t, d.connectApplication(t, "tokyo-0"), "new", "value")
 	d.requireSamples(t)
 }
@@ -136,7 +139,7 @@ func TestRollingUpgradeNeedsThePreviousOneFinished(t *testing.T) {
 	for release, clusterVersion := range map[string]int{"5fa2a26": 6, "15a9483": 7} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
-			previousExecutable, names := buildRelease(t, previousRelease), []string{"london-0", "sydney-0", "tokyo-0"}
+			previousExecutable, names := buildRelease(t, version8Release), []string{"london-0", "sydney-0", "tokyo-0"}
 			d := newSecureDeploymentOf(t, buildRelease(t, release), statedClockFlags).startCluster(t)
 			writeSamples(t, d.connectApplication(t, "london-0"))
 			for _, expectedRefusal := range []string{"no common wire version", fmt.Sprint("peer's cluster version is ", clusterVersion)} {
@@ -151,7 +154,7 @@ func TestRollingUpgradeNeedsThePreviousOneFinished(t *testing.T) {
 				d.restartNodes(t, names...)
 				d.waitUntilReady(t)
 			}
-			d.upgradeWithFullStop(t)
+			d.upgradeWithFullStop(t, 8)
 		})
 	}
 }
@@ -230,8 +233,35 @@ func (d runningDeployment) readChanges(t *testing.T, isComplete func(output stri
 	return readOutput()
 }
 
+// startIncrements runs testdata/increments with the Go client of the module in sourceDirectory. Its result stops the
+// program, and requires that no call has failed.
+func (d runningDeployment) startIncrements(t *testing.T, sourceDirectory, site, prefix string) (stopProgram func()) {
+	source, err := filepath.Abs("testdata/increments/main.go")
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "increments")
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-C", sourceDirectory, "-trimpath", "-o", path, source).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	var count strings.Builder
+	command := exec.CommandContext(t.Context(), path, site, prefix)
+	command.Dir, command.Stdout, command.Stderr = d.operatorDirectory, &count, t.Output()
+	input, err := command.StdinPipe()
+	require.NoError(t, errors.Join(err, command.Start()))
+	return func() {
+		require.NoError(t, errors.Join(input.Close(), command.Wait()), prefix)
+		require.NotEqual(t, "0", count.String(), prefix)
+		t.Logf("%s made %s increments", prefix, &count)
+	}
+}
+
 func TestRollingUpgradeFromThePreviousReleaseUnderLoad(t *testing.T) {
-	d := newSecureDeploymentOf(t, buildRelease(t, previousRelease), statedClockFlags+" --voters london,sydney,tokyo",
+	for _, release := range []string{previousRelease, version8Release} {
+		t.Run(release, func(t *testing.T) { checkRollingUpgrade(t, release) })
+	}
+}
+
+func checkRollingUpgrade(t *testing.T, release string) {
+	releasedExecutable := buildRelease(t, release)
+	d := newSecureDeploymentOf(t, releasedExecutable, statedClockFlags+" --voters london,sydney,tokyo",
 		"london europe 127.0.0.1", "sydney oceania 127.0.0.1", "paris europe 127.0.0.1").startCluster(t)
 	writeSamples(t, d.connectApplication(t, "paris-0"))
 	removedAccess := d.loadAccess(t, security.ReaderUserName)
@@ -255,12 +285,19 @@ func TestRollingUpgradeFromThePreviousReleaseUnderLoad(t *testing.T) {
 	}
 	d.runTool(t, "backup create --to backup")
 
+	programs := []func(){d.startIncrements(t, ".", "paris", "current-client")}
+	if release == previousRelease { // The first with a Go client.
+		programs = append(programs, d.startIncrements(t, filepath.Dir(releasedExecutable), "sydney", "released-client"))
+	}
 	for _, node := range d.cluster.Nodes {
 		d.upgradeNode(t, node.Name)
 		load.waitForWrites(t)
 	}
 	d.runTool(t, "upgrade finish")
 	load.waitForWrites(t)
+	for _, stopProgram := range programs {
+		stopProgram()
+	}
 	stopLoad()
 	clients.Wait()
 
@@ -283,7 +320,7 @@ func TestRollingUpgradeFromThePreviousReleaseUnderLoad(t *testing.T) {
 
 	restored := newSecureDeploymentOf(t, executable, statedClockFlags).startCluster(t)
 	restoreArguments := "restore --overwrite --checkpoint-file checkpoint --from " + filepath.Join(d.operatorDirectory, "backup")
-	require.Contains(t, restored.runTool(t, restoreArguments), "an earlier release recorded this time")
+	require.Equal(t, release == version8Release, strings.Contains(restored.runTool(t, restoreArguments), "an earlier release recorded this time"))
 	restored.requireSamples(t)
 	d.runTool(t, "backup create --to backup")
 	require.NotContains(t, restored.runTool(t, restoreArguments), "earlier release")
