@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
@@ -32,10 +33,13 @@ func (s *session) startCall() *session {
 	return s
 }
 
-func (s *session) appendCallCommand(buffer []byte, keyspace topology.KeyspaceID, form writeForm) []byte {
-	arguments := []string{"CLIENT", "CALL", s.id, strconv.FormatUint(s.sequence, 10), strconv.FormatUint(s.nonce, 10), strconv.Itoa(int(keyspace)), "PIPELINE"}
-	if form != pipelinedCommands {
-		arguments = arguments[:len(arguments)-1]
+func (s *session) appendCallCommand(buffer []byte, keyspace topology.KeyspaceID, form writeForm, age time.Duration) []byte {
+	arguments := []string{"CLIENT", "CALL", s.id, strconv.FormatUint(s.sequence, 10), strconv.FormatUint(s.nonce, 10), strconv.Itoa(int(keyspace))}
+	if form == pipelinedCommands {
+		arguments = append(arguments, "PIPELINE")
+	}
+	if age >= protocol.MinReportedCallAge {
+		arguments = append(arguments, "AGE", strconv.FormatInt(age.Milliseconds(), 10))
 	}
 	return protocol.AppendCommand(buffer, arguments...)
 }

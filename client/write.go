@@ -40,9 +40,10 @@ const (
 // writeCall is the routing.Operation of one command or transaction.
 type writeCall struct {
 	routing.Write
-	client   *Client
-	commands []Command
-	form     writeForm
+	client    *Client
+	commands  []Command
+	startedAt time.Time
+	form      writeForm
 	// These fields change only while no attempt may have run. A call has a session, ID keys, or neither.
 	session  *session
 	keyspace topology.KeyspaceID // That of the session's record.
@@ -67,7 +68,7 @@ func (c *Client) runWrite(ctx context.Context, commands []Command, form writeFor
 		timeout = maxWriteTimeout
 	}
 	call := &writeCall{
-		client: c, commands: commands, form: form, retention: timeout + idKeyMargin, done: make(chan error, 1),
+		client: c, commands: commands, form: form, startedAt: now, retention: timeout + idKeyMargin, done: make(chan error, 1),
 	}
 	call.Write = routing.Write{Identity: c.identity, Slot: getSharedSlot(commands), Deadline: now.Add(timeout), Operation: call, Reservation: reservation}
 	if c.refreshRecordSupport(ctx, call.Slot); ctx.Err() != nil {
@@ -136,7 +137,7 @@ func (w *writeCall) AppendAttempt(buffer []byte, _ bool) ([]byte, routing.Encodi
 		buffer, encoding.CommandCount = protocol.AppendCommand(buffer, "MULTI"), encoding.CommandCount+2
 	}
 	if w.session != nil {
-		buffer, encoding.CommandCount, encoding.ResendRule = w.session.appendCallCommand(buffer, w.keyspace, w.form), encoding.CommandCount+1, routing.ResendRecorded
+		buffer, encoding.CommandCount, encoding.ResendRule = w.session.appendCallCommand(buffer, w.keyspace, w.form, time.Since(w.startedAt)), encoding.CommandCount+1, routing.ResendRecorded
 	} else if canResendWithIDKeys(w.commands) {
 		encoding.ResendRule = routing.ResendOnce
 	}

@@ -176,3 +176,11 @@ func TestOnlyAPipelineWaivesAtomicity(t *testing.T) {
 		require.Equal(t, form == pipelinedCommands, bytes.Contains(encoded, []byte("\r\nPIPELINE\r\n")), "form %d", form)
 	}
 }
+
+func TestLateAttemptStatesTheAgeOfItsCall(t *testing.T) {
+	for age, isExpected := range map[time.Duration]bool{-time.Hour: false, time.Minute: true} {
+		call := &writeCall{commands: []Command{NewDelete("a")}, session: newSession().startCall(), startedAt: time.Now().Add(-age)}
+		encoded, _ := call.AppendAttempt(nil, false)
+		require.Equal(t, isExpected, bytes.Contains(encoded, []byte("\r\nAGE\r\n")), "age %v", age)
+	}
+}

@@ -10,21 +10,39 @@ import (
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
-// Rule R10: the leader cannot protect a renewal that it does not have yet, because it waits in its connection or at its origin. If its key
+// Rule R10: the leader cannot protect a renewal that it does not have yet, because it waits in its client, in its connection or at its origin. If its key
 // has expired meanwhile, the leader refuses it, instead of evaluating it on an absent key. A delay in transit alone causes no refusal:
 // the failure of a leader must fail no write of another node.
 
 // refuseLateRenewal replaces the outcome of p if its client sent it in time for an expiration that has taken effect. records are
 // those of the evaluation at now.
-func (e *Engine) refuseLateRenewal(p *proposal, records []storage.Record, now clock.Interval, outcome *command.Outcome, when *rangelog.Schedule) {
-	if p.Submission.WaitTime == 0 || p.request.Priority == command.LowPriority || !p.request.CanRenewKey() {
+func (v *voter) refuseLateRenewal(p *proposal, records []storage.Record, now clock.Interval, outcome *command.Outcome, when *rangelog.Schedule) {
+	e, keys := v.replica.engine, p.request.Keys
+	isRecordedReply := len(records) > len(keys) && len(outcome.Writes) == 0
+	if p.Submission.WaitTime == 0 || p.request.Priority == command.LowPriority || !p.request.IsConditionalWrite() || isRecordedReply {
 		return
 	}
 	first := getFirstProtectedTime(p.Arrival) - p.Submission.WaitTime.Milliseconds()
-	for index, key := range p.request.Keys {
-		if max(getPassedExpiration(&records[index], now), e.findReplacedExpiration(key)) >= first {
+	// replacedExpirations lacks what has happened before this time.
+	knownSince := convertToUnixMilliseconds(e.clock.expiryTime.Earliest) - min(e.clock.now.Sub(v.leader.electedAt), recentMapRetention).Milliseconds()
+	for index, key := range keys {
+		record := &records[index]
+		mayHaveExpired := first <= knownSince && !record.Exists && record.Version > findIndexBefore(first, p, records)
+		if max(getPassedExpiration(record, now), e.findReplacedExpiration(key)) >= first || mayHaveExpired {
 			*outcome, *when = command.Outcome{Reply: []byte(protocol.ReplyLateRenewal)}, rangelog.Schedule{}
 		}
+	}
+}
+
+// findIndexBefore returns a log index that the deletion of a key which expires at expiresAt or later would follow, or zero.
+func findIndexBefore(expiresAt int64, p *proposal, records []storage.Record) uint64 {
+	switch {
+	case expiresAt > p.Arrival.Time:
+		return p.Arrival.CommittedIndex
+	case len(records) > len(p.request.Keys): // The deduplication record has the version of the session's previous call, or the tombstone floor.
+		return records[len(p.request.Keys)].Version
+	default:
+		return 0
 	}
 }
 

@@ -266,7 +266,7 @@ func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time
 	now, when := v.applySeals(p, records, e.scheduleWrite(v.leader, p, lead))
 	outcome, when := e.evaluateScheduled(request, records, now, when, position.Index)
 	p.hasDeniedWrite = outcome.HasDeniedWrite
-	e.refuseLateRenewal(p, records, now, &outcome, &when)
+	v.refuseLateRenewal(p, records, now, &outcome, &when)
 	e.refuseForeignKeys(request, &outcome, &when)
 	v.limitGrowth(request, records, &outcome, &when)
 	p.evaluationWork = decodingWork + outcome.Work + v.compressWrites(p, outcome.Writes, position.Index)

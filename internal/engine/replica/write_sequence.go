@@ -28,14 +28,11 @@ func (e *Engine) isPredecessorRefused(request *command.Request) bool {
 	return isFound && refusedIndex < request.Position.Index
 }
 
-// minReportedWait is the shortest wait at a node that can make a renewal late.
-const minReportedWait = 10 * time.Millisecond
-
 // getSubmission returns the fields of a proposal of op. Any wait in a window is reported, since its arrival precedes that.
 func (op *operation) getSubmission() message.Submission {
 	var waitTime time.Duration
-	if op.waitTime >= minReportedWait || op.ticket != nil {
-		waitTime = max(op.waitTime, minReportedWait)
+	if op.waitTime >= command.MinReportedWait || op.ticket != nil {
+		waitTime = max(op.waitTime, command.MinReportedWait)
 	}
 	return message.Submission{WaitTime: waitTime, SequenceID: op.request.Position.ID, SequenceIndex: op.request.Position.Index}
 }

@@ -3,6 +3,7 @@ package command
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/leasekv/leasekv/internal/storage"
 )
@@ -58,6 +59,9 @@ func (r *Request) HasRelativeExpiry() bool {
 func (r *Request) IsConditionalWrite() bool {
 	return !r.IsBlind && !r.IsReadOnly && r.kind != kindExpiry
 }
+
+// MinReportedWait is the shortest time since ArrivedAt for which a write can be refused as a late renewal.
+const MinReportedWait = 10 * time.Millisecond
 
 // CanRenewKey reports whether the request is a conditional write of one key, apart from the id-keys of ONCE, or a pipeline
 // of commands on one key each. The leader may evaluate it as of its arrival (rule R10).

@@ -98,7 +98,9 @@ func (c *connection) computeDeadline(isWrite bool) commandDeadline {
 	}
 	now := c.server.backend.ReadElapsedTime() // A pause before the next reading makes the deadline earlier.
 	d.acceptBy = min(max(now.Add(time.Until(d.answerAt)-deadlineMargin), 1), d.clientDeadline)
-	d.arrivedAt = max(now.Add(-time.Since(startedAt)), 1)
+	if d.arrivedAt = now.Add(-time.Since(startedAt)); c.transaction != nil {
+		d.arrivedAt = d.arrivedAt.Add(-c.transaction.clientWait)
+	}
 	d.sampledAt = cmp.Or(clock.Instant(c.pipeline.firstDeadlineSample.Load()), now)
 	return d
 }

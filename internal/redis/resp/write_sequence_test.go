@@ -97,3 +97,20 @@ func TestBulkModeHasOneWriteOfASlotInProgressBeforeVersion10(t *testing.T) {
 	site.requireKeyCounts(t, 2)
 	client.expectReplies("+OK", "+PONG", "+OK", "+PONG", "+OK", "+OK")
 }
+
+func TestAgeOfACallPrecedesItsArrival(t *testing.T) {
+	const call = "CLIENT CALL 0123456789abcdef 1 1 0 "
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	client := site.dialServer(t, 0)
+	client.runScript("CLIENT DEADLINE 7200000 => [:3600000 :1]")
+	for options, expected := range map[string]string{"AGE": "option is 'AGE'", "AGE -1": "age is '-1'", "ATOMIC": "option is 'ATOMIC'"} {
+		client.sendCommands("MULTI", call+options, "DISCARD")
+		client.expectReplies("+OK", "-ERR "+expected+"...", "+OK")
+	}
+	site.holdRequests()
+	client.sendCommands("MULTI", call+"PIPELINE AGE 60000", "PERSIST {a}1", "PERSIST {a}2", "EXEC")
+	renewal := site.takeRequests(t, 1)[0]
+	renewal.done([]byte(protocol.ReplyLateRenewal), false)
+	require.True(t, renewal.request.CanRenewKey())
+	require.LessOrEqual(t, renewal.request.ArrivedAt, testElapsedTime.Add(protocol.AnswerTimeout-time.Minute))
+}

@@ -97,6 +97,24 @@ var renewalScenarios = []scenario{
 		s.requireNoError(err)
 		s.requireRawReplies([]*string{s.submitRequest(4, request, command.PipelinedPriority)}, "*2\r\n:1\r\n:1\r\n")
 	}},
+	{"new-leader-refuses-resent-renewal-of-deleted-key", 3, 1, useScheduledWrites, func(s *simulation) {
+		s.runUntilLockMargin(3 * time.Second)
+		startedAt := s.getNode(4).process.ReadFast().Elapsed
+		submitAttempt := func(sessionID, line string) *string {
+			call := &command.Call{RecordKey: keyvalue.NewDeduplicationKey("", []byte(sessionID)), Sequence: 1}
+			request, err := command.ParseCall(2, call, nil, [][][]byte{bytes.Fields([]byte(line))})
+			s.requireNoError(err)
+			request.ArrivedAt = startedAt
+			return s.submitRequest(4, request, command.PipelinedPriority)
+		}
+		submitAttempt("recorded", "EXPIRE lock 1000 LT")
+		s.runFor(5 * time.Second)
+		s.crashNode(s.getNode(1))
+		s.runFor(s.leasePeriod)
+		s.requireRawReplies([]*string{
+			submitAttempt("late", "PERSIST lock"), submitAttempt("absent", "INCR {lock}:count"), submitAttempt("recorded", "EXPIRE lock 1000 LT"),
+		}, protocol.ReplyLateRenewal, "*1\r\n:1\r\n", "*1\r\n:0\r\n")
+	}},
 	{"new-leader-waits-for-resent-renewal", 3, 2, useDistantOrigin, func(s *simulation) {
 		s.runUntilRenewalTime()
 		renewal := s.startTemplate(4, "PERSIST key")
