@@ -22,4 +22,7 @@ Below the limit, a dispute counts if the node has lost its bound, or if most vot
 **Not covered.** `node replace` gives the votes to a node that has not started. A standby that is wrong by under 500 ms is accepted while an equally wrong voter hides the dispute.
 
 **The simulator** required every role to return after the faults, but half of its wrong sources stay wrong. In seed 78 the role then rightly stayed with the standby.
-The check now corrects the wrong clocks once a supervisor reports them, and still requires the return.
+In two of some thousand further seeds, correct sources at opposite ends of their bounds were disputed, with the same result.
+The check now makes the clocks exact once a supervisor reports them, and still requires the return.
+
+**An abort** at first also needed the quorum of the configuration that it replaces. `TestAbortNeedsNoNewVoterThatFailedDuringTheSwitch` showed that this refuses the abort of a switch to a dead node, whose voters never took over.

@@ -24,7 +24,9 @@ const (
 // so the caller must also wait for the new voters.
 func (r *Record) checkStep(next *topology.Cluster, statuses Statuses, isDown func(topology.NodeID) bool) error {
 	keyspaces := r.Cluster.ListChangedKeyspaces(next)
-	if err := checkQuorums(r.Cluster, keyspaces, 0, isDown); err != nil {
+	// The voters of a switch that is aborted may never have taken over.
+	isAbort := r.Change != nil && next == r.Change.Origin
+	if err := checkQuorums(r.Cluster, keyspaces, 0, isDown); err != nil && !isAbort {
 		return err
 	}
 	if err := checkQuorums(next, keyspaces, 0, isDown); err != nil {

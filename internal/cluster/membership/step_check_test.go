@@ -84,6 +84,19 @@ func TestStepWaitsWhileItWouldEndTheMajority(t *testing.T) {
 	require.Contains(t, fmt.Sprint(n.record.MeasureProgress(n.collectAllStatuses()).WaitingFor), "after the change, range 0 has no quorum")
 }
 
+func TestAbortNeedsOnlyTheMajorityOfItsOrigin(t *testing.T) {
+	n := newSingleNodeSites(t, 1, topology.LatestClusterVersion)
+	n.beginRequest(newVoterMove("a", "d"))
+	var err error
+	n.record, err = n.record.takeStep(nil)
+	require.NoError(t, err)
+	n.unreachableNames = "b0 c0"
+	_, err = NewAbort().begin(*n.record, n.collectAllStatuses())
+	require.ErrorContains(t, err, "after the change, range 0 has no quorum")
+	n.unreachableNames = "b0 d0"
+	n.beginRequest(NewAbort())
+}
+
 // newSingleNodeSites has the voters a0 to c0, and nonVoterCount other sites, of which the first is a standby.
 func newSingleNodeSites(t *testing.T, nonVoterCount int, maxWireVersion topology.ClusterVersion) *supervisedNodes {
 	var sites []topology.Site

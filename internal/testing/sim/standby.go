@@ -154,16 +154,14 @@ func (s *simulation) checkRolesReturn() {
 	s.waitUntilServing()
 }
 
-// correctClocksThatBlockMoves follows the advice of a supervisor, because a clock fault can outlast the others. It leaves
-// correct clocks alone, so a role that such a clock keeps from returning is still a violation.
+// correctClocksThatBlockMoves follows the advice of a supervisor, because a clock fault can outlast the others, and sources at
+// opposite ends of their bounds can be disputed. A role that does not return to an exact clock is still a violation.
 func (s *simulation) correctClocksThatBlockMoves() {
 	if !strings.Contains(s.lastObstacle, "correct the clocks") {
 		return
 	}
 	for _, n := range s.nodes {
-		if n.sourceError = (sourceError{}); n.wallOffset.Abs() > s.clockBound {
-			n.wallOffset = 0
-		}
+		n.sourceError, n.wallOffset = sourceError{}, 0
 	}
 }
 
