@@ -10,7 +10,6 @@ import (
 
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/cluster/config"
-	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
@@ -176,13 +175,8 @@ func convertChanges(changes []changestream.Change) (converted []Change) {
 
 func (c *Client) connectChangeStream(ctx context.Context, keyspace string) (_ *changestream.Client, err error) {
 	options := changestream.Options{
-		Config: c.configuration, Site: c.site, Keyspace: keyspace, Access: security.ClientAccess{UserName: c.identity.UserName, Password: c.identity.Password},
+		Config: c.configuration, Site: c.site, Keyspace: keyspace, Access: c.access,
 		ReportOmission: func(description string) { slog.InfoContext(ctx, "the change stream of leasekv "+description) },
-	}
-	if c.getTLSConfig != nil {
-		if options.Access.TLSConfig, err = c.getTLSConfig(); err != nil {
-			return nil, err
-		}
 	}
 	if options.Config == nil {
 		if c.router.GetCluster() == nil {

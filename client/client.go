@@ -68,7 +68,7 @@ type Client struct {
 	site             string
 	configuration    *config.Config // Nil without Options.ConfigPath.
 	identity         routing.Identity
-	getTLSConfig     func() (*tls.Config, error) // Nil without TLS.
+	access           security.ClientAccess // Its TLSConfig is nil without TLS.
 	router           *routing.Router
 	reader           *routing.Reader
 	writer           *routing.Writer
@@ -104,7 +104,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 		return nil, err
 	}
 	c.identity.IsHighPriority, c.identity.IsLowPriority = options.IsHighPriority, options.IsLowPriority
-	routerOptions.GetTLSConfig, routerOptions.GetProbeIdentity = c.getTLSConfig, func() routing.Identity { return c.identity }
+	routerOptions.TLSConfig, routerOptions.GetProbeIdentity = c.access.TLSConfig, func() routing.Identity { return c.identity }
 	if c.router, err = routing.Connect(ctx, routerOptions); err != nil {
 		return nil, err
 	}
@@ -124,31 +124,27 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 }
 
 // LoadTLSConfig returns a configuration that trusts the ca.crt in directory. It refuses the certificates that the ca.crl
-// there revokes, also if that file appears or changes later.
+// there revokes. A Client follows later changes of both files.
 func LoadTLSConfig(directory string) (*tls.Config, error) {
 	return security.LoadClientTLSConfig(directory)
 }
 
 // loadCredentials takes from directory, unless it is empty, what options lack.
-func (c *Client) loadCredentials(options Options, directory string) error {
-	if options.TLSConfig != nil {
-		c.getTLSConfig = func() (*tls.Config, error) { return options.TLSConfig, nil }
-	} else if directory != "" { // Each connection reads the files again, so a new CA needs no restart.
-		var err error
-		if c.getTLSConfig, err = security.NewClientTLSLoader(directory); err != nil {
-			return err
-		}
-	} else if options.UserName != "" || options.Password != "" {
-		return errors.New("a user or password is set without TLS, expected Options.TLSConfig: only a cluster with TLS has users")
-	} else {
-		return nil
+func (c *Client) loadCredentials(options Options, directory string) (err error) {
+	c.access = security.ClientAccess{TLSConfig: options.TLSConfig, UserName: cmp.Or(options.UserName, defaultUserName), Password: options.Password}
+	switch {
+	case directory != "" && options.Password == "":
+		c.access, err = security.LoadClientAccess(directory, c.access.UserName)
+		c.access.TLSConfig = cmp.Or(options.TLSConfig, c.access.TLSConfig)
+	case options.TLSConfig != nil:
+	case directory != "":
+		c.access.TLSConfig, err = security.LoadClientTLSConfig(directory)
+	case options.UserName != "" || options.Password != "":
+		err = errors.New("a user or password is set without TLS, expected Options.TLSConfig: only a cluster with TLS has users")
+	default:
+		c.access.UserName = ""
 	}
-	c.identity = routing.Identity{UserName: cmp.Or(options.UserName, defaultUserName), Password: options.Password}
-	if options.Password != "" || directory == "" {
-		return nil
-	}
-	access, err := security.LoadClientAccess(directory, c.identity.UserName)
-	c.identity.Password = access.Password
+	c.identity = routing.Identity{UserName: c.access.UserName, Password: c.access.Password}
 	return err
 }
 

@@ -50,7 +50,7 @@ func (c *proxyCommand) Run(ctx context.Context, output io.Writer) error {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	defer listener.Close()
-	if isSecured := c.CertificatePath != "" && options.GetTLSConfig != nil; !isSecured && !c.IsInsecure && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+	if isSecured := c.CertificatePath != "" && options.TLSConfig != nil; !isSecured && !c.IsInsecure && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		return fmt.Errorf("--listen %q is not loopback, which needs --tls-cert and a cluster with users; pass --insecure on a trusted network", c.ListenAddress)
 	}
 	runtime.GOMAXPROCS(cmp.Or(c.ThreadCount, min(runtime.GOMAXPROCS(0), defaultProxyThreadCount)))
@@ -87,9 +87,7 @@ func (c *proxyCommand) buildOptions() (options proxy.Options, err error) {
 		options.FallbackSites = []string{}
 	}
 	if directory := configuration.CredentialsDirectory; directory != "" {
-		if options.GetTLSConfig, err = security.NewClientTLSLoader(directory); err == nil {
-			_, err = options.GetTLSConfig()
-		}
+		options.TLSConfig, err = security.LoadClientTLSConfig(directory)
 	}
 	return options, err
 }

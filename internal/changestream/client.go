@@ -113,7 +113,7 @@ func (c *Client) findFirstNode(ctx context.Context) (best probeResult) {
 }
 
 func (c *Client) postRequest(ctx context.Context, node *topology.Node, path string, request Request) (io.ReadCloser, error) {
-	endpoint := adminhttp.Endpoint{Address: node.AdminAddress, Access: c.options.Access}
+	endpoint := adminhttp.Endpoint{Address: node.AdminAddress, Access: c.options.Access.RefreshPassword()}
 	if !c.options.IgnoresDeployment {
 		endpoint.Target = &adminhttp.Target{DeploymentID: c.options.Config.DeploymentID, NodeName: node.Name}
 	}

@@ -3,6 +3,7 @@ package revocation
 import (
 	"bytes"
 	"crypto/x509"
+	"encoding/asn1"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -48,11 +49,36 @@ func (f Files) ReadEntries() ([]x509.RevocationListEntry, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return f.parseEntries(content)
+	lists, err := f.parseLists(content)
+	var entries []x509.RevocationListEntry
+	for _, list := range lists {
+		entries = append(entries, list.RevokedCertificateEntries...)
+	}
+	return entries, err
 }
 
-func (f Files) parseEntries(content []byte) (entries []x509.RevocationListEntry, err error) {
-	lists, err := ParsePEM(f.GetListPath(), content, x509.ParseRevocationList)
+// parseList also accepts version 1, which "openssl ca -gencrl" writes by default, and which lacks the field of the version.
+func parseList(encoded []byte) (*x509.RevocationList, error) {
+	var parts []asn1.RawValue // The signed body, the algorithm and the signature.
+	if _, err := asn1.Unmarshal(encoded, &parts); err != nil || len(parts) == 0 || bytes.HasPrefix(parts[0].Bytes, []byte{asn1.TagInteger}) {
+		return x509.ParseRevocationList(encoded)
+	}
+	signedBody := parts[0].FullBytes
+	parts[0].FullBytes, parts[0].Bytes = nil, append([]byte{asn1.TagInteger, 1, 1}, parts[0].Bytes...)
+	converted, err := asn1.Marshal(parts)
+	if err != nil {
+		return nil, err
+	}
+	list, err := x509.ParseRevocationList(converted)
+	if err == nil {
+		list.RawTBSRevocationList = signedBody
+	}
+	return list, err
+}
+
+// parseLists checks the signatures too.
+func (f Files) parseLists(content []byte) ([]*x509.RevocationList, error) {
+	lists, err := ParsePEM(f.GetListPath(), content, parseList)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +97,6 @@ func (f Files) parseEntries(content []byte) (entries []x509.RevocationListEntry,
 		}) {
 			return nil, fmt.Errorf("%s has a list of issuer %.80q that no CA in %s has signed", f.GetListPath(), list.Issuer, f.BundlePath)
 		}
-		entries = append(entries, list.RevokedCertificateEntries...)
 	}
-	return entries, nil
+	return lists, nil
 }

@@ -6,11 +6,13 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"maps"
+	"math/big"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,13 +26,27 @@ const checkInterval = time.Second
 // ErrRevoked is wrapped by the error for a revoked certificate.
 var ErrRevoked = errors.New("the certificate is revoked")
 
+// maxCountedSerialBits bounds the serial numbers that two CAs may both have used.
+const maxCountedSerialBits = 64
+
+// certificateID has no issuer for a longer serial number, which is random. A rotation discards the earlier CA's key, so
+// its successor lists those certificates.
+type certificateID struct{ issuer, serialNumber string }
+
+func newCertificateID(issuer pkix.Name, serialNumber *big.Int) certificateID {
+	if serialNumber.BitLen() > maxCountedSerialBits {
+		return certificateID{serialNumber: serialNumber.Text(16)}
+	}
+	return certificateID{issuer.String(), serialNumber.Text(16)}
+}
+
 // List has the serial numbers of revoked certificates. It is safe for concurrent use.
 //
-// It only grows, so an older or deleted file restores no certificate. It ignores the issuer, because a rotation
-// discards the earlier CA's key, and NextUpdate, because an outage of the signer must not stop the cluster.
+// It only grows, so an older or deleted file restores no certificate. It ignores NextUpdate, because an outage of the
+// signer must not stop the cluster.
 type List struct {
 	files         Files
-	serialNumbers atomic.Pointer[map[string]bool]
+	serialNumbers atomic.Pointer[map[certificateID]bool]
 
 	// reloadMutex guards the remaining fields.
 	reloadMutex sync.Mutex
@@ -42,7 +58,7 @@ type List struct {
 // Load reads the lists of a CA bundle. Without that file, nothing is revoked.
 func Load(files Files) (*List, error) {
 	l := &List{files: files}
-	l.serialNumbers.Store(&map[string]bool{})
+	l.serialNumbers.Store(&map[certificateID]bool{})
 	return l, l.reloadFile()
 }
 
@@ -54,13 +70,15 @@ func (l *List) reloadFile() error {
 	} else if err != nil || l.content != nil && bytes.Equal(content, l.content) {
 		return err
 	}
-	entries, err := l.files.parseEntries(content)
+	lists, err := l.files.parseLists(content)
 	if err != nil {
 		return err
 	}
 	serialNumbers := maps.Clone(*l.serialNumbers.Load())
-	for _, entry := range entries {
-		serialNumbers[entry.SerialNumber.Text(16)] = true
+	for _, list := range lists {
+		for _, entry := range list.RevokedCertificateEntries {
+			serialNumbers[newCertificateID(list.Issuer, entry.SerialNumber)] = true
+		}
 	}
 	l.serialNumbers.Store(&serialNumbers)
 	l.content = content
@@ -68,7 +86,7 @@ func (l *List) reloadFile() error {
 }
 
 // getCurrentSerialNumbers reloads the file if that is due. A slow disk delays only the one caller that reads it.
-func (l *List) getCurrentSerialNumbers() map[string]bool {
+func (l *List) getCurrentSerialNumbers() map[certificateID]bool {
 	if !l.reloadMutex.TryLock() {
 		return *l.serialNumbers.Load()
 	}
@@ -86,15 +104,20 @@ func (l *List) getCurrentSerialNumbers() map[string]bool {
 
 // ListSerialNumbers returns the sorted hexadecimal serial numbers.
 func (l *List) ListSerialNumbers() []string {
-	return slices.Sorted(maps.Keys(l.getCurrentSerialNumbers()))
+	var serialNumbers []string
+	for id := range l.getCurrentSerialNumbers() {
+		serialNumbers = append(serialNumbers, id.serialNumber)
+	}
+	slices.Sort(serialNumbers)
+	return serialNumbers
 }
 
 // CheckCertificates returns an error that wraps ErrRevoked if one of certificates is revoked.
 func (l *List) CheckCertificates(certificates ...*x509.Certificate) error {
 	serialNumbers := l.getCurrentSerialNumbers()
 	for _, certificate := range certificates {
-		if serialNumber := certificate.SerialNumber.Text(16); serialNumbers[serialNumber] {
-			return fmt.Errorf("%w: %s lists serial number %s of %q", ErrRevoked, l.files.GetListPath(), serialNumber, certificate.Subject.CommonName)
+		if id := newCertificateID(certificate.Issuer, certificate.SerialNumber); serialNumbers[id] {
+			return fmt.Errorf("%w: %s lists serial number %s of %q", ErrRevoked, l.files.GetListPath(), id.serialNumber, certificate.Subject.CommonName)
 		}
 	}
 	return nil

@@ -19,6 +19,16 @@ type ClientAccess struct {
 	TLSConfig *tls.Config
 	UserName  string
 	Password  string
+	// passwordPath is empty unless Password is from that file.
+	passwordPath string
+}
+
+// RefreshPassword returns a with the present content of its password file, if that is valid.
+func (a ClientAccess) RefreshPassword() ClientAccess {
+	if password, err := readPassword(a.passwordPath); err == nil {
+		a.Password = password
+	}
+	return a
 }
 
 // DialContext connects to a client or admin port. The connection closes once the node's certificate is revoked.
@@ -26,7 +36,7 @@ func (a ClientAccess) DialContext(ctx context.Context, network, address string) 
 	if a.TLSConfig == nil {
 		return tcpdial.NewDialer(0).DialContext(ctx, network, address)
 	}
-	connection, err := (&tls.Dialer{NetDialer: tcpdial.NewDialer(0), Config: a.TLSConfig}).DialContext(ctx, network, address)
+	connection, err := (&tls.Dialer{NetDialer: tcpdial.NewDialer(0), Config: RefreshTLSConfig(a.TLSConfig)}).DialContext(ctx, network, address)
 	if err == nil {
 		revocation.CloseWhenRevoked(connection.(*tls.Conn), a.TLSConfig.VerifyConnection)
 	}
@@ -47,7 +57,7 @@ func LoadClientAccess(directory, userName string) (ClientAccess, error) {
 	if err != nil {
 		return ClientAccess{}, fmt.Errorf("read the password of user %q: %w", userName, err)
 	}
-	return ClientAccess{TLSConfig: tlsConfig, UserName: userName, Password: password}, nil
+	return ClientAccess{TLSConfig: tlsConfig, UserName: userName, Password: password, passwordPath: GetPasswordPath(directory, userName)}, nil
 }
 
 // LoadNodeAccess returns the access that a node's certificate gives to the admin ports.
@@ -64,28 +74,6 @@ func LoadNodeAccess(directory, nodeName string) (ClientAccess, error) {
 	certificate, err := tls.X509KeyPair(content, content)
 	tlsConfig.Certificates = []tls.Certificate{certificate}
 	return ClientAccess{TLSConfig: tlsConfig}, err
-}
-
-// LoadClientTLSConfig returns a configuration that trusts the CA bundle of a credentials directory. Its VerifyConnection
-// follows the revocation list, and is the argument of revocation.CloseWhenRevoked.
-func LoadClientTLSConfig(directory string) (*tls.Config, error) {
-	loadConfig, err := NewClientTLSLoader(directory)
-	if err != nil {
-		return nil, err
-	}
-	return loadConfig()
-}
-
-// NewClientTLSLoader returns a LoadClientTLSConfig whose results share one revocation list. Each call reads the CA bundle.
-func NewClientTLSLoader(directory string) (func() (*tls.Config, error), error) {
-	revocations, err := revocation.Load(getRevocationFiles(directory))
-	return func() (*tls.Config, error) {
-		bundle, err := readCertificates(GetBundlePath(directory))
-		if err != nil {
-			return nil, fmt.Errorf("read the CA bundle: %w", err)
-		}
-		return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: newPool(bundle), VerifyConnection: revocations.VerifyConnection}, nil
-	}, err
 }
 
 // readPassword returns the only non-blank line of the file at path. Its errors omit the content.

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"sync"
@@ -101,9 +100,7 @@ func connectWriter(ctx context.Context, options changestream.Options, maxRate ui
 	routerOptions := routing.Options{
 		Cluster: options.Config.Cluster, Site: options.Site, SiteCount: maxSiteCount, GetProbeIdentity: func() routing.Identity { return identity },
 		ReachesAllKeyspaces: options.Site == "",
-	}
-	if options.Access.TLSConfig != nil {
-		routerOptions.GetTLSConfig = func() (*tls.Config, error) { return options.Access.TLSConfig, nil }
+		TLSConfig:           options.Access.TLSConfig,
 	}
 	router, err := routing.Connect(ctx, routerOptions)
 	if err != nil {

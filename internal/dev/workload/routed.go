@@ -2,7 +2,6 @@ package workload
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"strconv"
@@ -38,9 +37,7 @@ func (g *generator) connectRoutedSite(site Site) (_ *routedSite, err error) {
 	for _, node := range site.Nodes {
 		options.Addresses = append(options.Addresses, node.ClientAddress)
 	}
-	if access.TLSConfig != nil {
-		options.GetTLSConfig = func() (*tls.Config, error) { return access.TLSConfig, nil }
-	}
+	options.TLSConfig = access.TLSConfig
 	ctx, cancel := context.WithTimeout(g.ctx, g.options.RequestTimeout)
 	defer cancel()
 	if s.router, err = routing.Connect(ctx, options); err != nil {

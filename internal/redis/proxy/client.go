@@ -41,7 +41,7 @@ type clientState struct {
 }
 
 func (s *session) needsAuthentication() bool {
-	return s.proxy.options.GetTLSConfig != nil && s.identity.UserName == ""
+	return s.proxy.options.TLSConfig != nil && s.identity.UserName == ""
 }
 
 func (s *session) getProtocolVersion() int {

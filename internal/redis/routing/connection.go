@@ -12,6 +12,7 @@ import (
 	"github.com/leasekv/leasekv/internal/base/eventloop"
 	"github.com/leasekv/leasekv/internal/base/revocation"
 	"github.com/leasekv/leasekv/internal/base/tcpdial"
+	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
@@ -82,8 +83,8 @@ func (r *Router) dialNode(ctx context.Context, key poolKey, poller *eventloop.Po
 		return nil, err
 	}
 	stop := context.AfterFunc(ctx, c.closeSocket)
-	if r.options.GetTLSConfig != nil {
-		err = c.startTLS(r.options.GetTLSConfig, key.node.address)
+	if r.options.TLSConfig != nil {
+		err = c.startTLS(r.options.TLSConfig, key.node.address)
 	}
 	if c.reader = (protocol.Reader{Source: c.Conn, AcceptsRESP3: key.identity.UsesRESP3}); err == nil {
 		sentAt := readClock()
@@ -115,12 +116,8 @@ func (r *Router) dialForRequests(ctx context.Context, key poolKey, poller *event
 	return c, nil
 }
 
-func (c *connection) startTLS(getConfig func() (*tls.Config, error), address string) error {
-	configuration, err := getConfig()
-	if err != nil {
-		return err
-	}
-	if configuration.ServerName == "" {
+func (c *connection) startTLS(configuration *tls.Config, address string) error {
+	if configuration = security.RefreshTLSConfig(configuration); configuration.ServerName == "" {
 		configuration = configuration.Clone()
 		configuration.ServerName, _, _ = net.SplitHostPort(address) // The dial has validated address.
 	}

@@ -32,8 +32,8 @@ type Options struct {
 	// ReachesAllKeyspaces sends the keys of a keyspace that the home site does not serve to that keyspace's sites, instead of
 	// refusing them. It is for tools that only write: a read would bring values to the home site.
 	ReachesAllKeyspaces bool
-	// GetTLSConfig is called for each connection. It is nil for a cluster without TLS.
-	GetTLSConfig func() (*tls.Config, error)
+	// TLSConfig is nil for a cluster without TLS. Each connection passes it to security.RefreshTLSConfig.
+	TLSConfig *tls.Config
 	// GetProbeIdentity is called for each connection on which the Router asks for health and routes.
 	// If it is nil, the Router uses the identities of the requests that nodes have accepted. That needs Cluster.
 	GetProbeIdentity func() Identity

@@ -62,7 +62,7 @@ func (r *Router) runSurvey() error {
 		return fmt.Errorf("site %q is not among the sites that the nodes have reported", r.options.Site)
 	} else if IsRejection(s.failure) {
 		return s.failure
-	} else if r.options.GetTLSConfig == nil && (errors.Is(s.failure, io.EOF) || errors.Is(s.failure, syscall.ECONNRESET)) {
+	} else if r.options.TLSConfig == nil && (errors.Is(s.failure, io.EOF) || errors.Is(s.failure, syscall.ECONNRESET)) {
 		return fmt.Errorf("the cluster closes the connection, and may require TLS: %w", s.failure)
 	}
 	return fmt.Errorf("no node of the cluster answers: %w", s.failure)
