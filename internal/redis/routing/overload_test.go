@@ -108,7 +108,7 @@ func TestUrgentWriteWaitsBehindNoOrdinaryWrite(t *testing.T) {
 }
 
 func TestRetriesFollowTheirBudget(t *testing.T) {
-	const writeCount, burstCount = maxRetryTokenCount / 2, maxRetryTokenCount / (1 + tokensPerRefusal)
+	const writeCount, burstCount = maxRetryTokenCount, maxRetryTokenCount / (1 + tokensPerRefusal)
 	var attemptCount atomic.Int64
 	var isOverloaded atomic.Bool
 	isOverloaded.Store(true)
@@ -164,4 +164,22 @@ func TestWaitingWriteGetsNoTokenJustBeforeItsDeadline(t *testing.T) {
 	require.False(t, budget.isWorthToken(write, 9*time.Second))
 	write.mayHaveRun = true
 	require.True(t, budget.isWorthToken(write, 9*time.Second), "only an attempt can end the uncertainty")
+}
+
+func TestStalledNodeGetsABoundedNumberOfWritesOfOneSlot(t *testing.T) {
+	const maxSentCount = maxFreeWriteCount + maxRetryTokenCount
+	cluster := routingtest.StartCluster(t, func(routingtest.Request) string { return routingtest.OmitReply }, "a-0")
+	writer, startedAt := NewWriter(connectRouter(t, cluster), WriterOptions{AttemptLifetime: time.Hour}), time.Now()
+	for range 3 * maxSentCount {
+		startWrite(writer, ResendNever, Write{})
+	}
+	writer.mutex.Lock()
+	defer writer.releaseMutex()
+	attemptCount := 0
+	for write := range writer.writes {
+		if write.attempt != nil {
+			attemptCount++
+		}
+	}
+	require.LessOrEqual(t, float64(attemptCount), maxSentCount+retryTokensPerSecond*time.Since(startedAt).Seconds())
 }

@@ -10,16 +10,18 @@ import (
 // up after its cause has ended. Each round of retries takes a token, or waits for one until the write's deadline. While
 // writes of a slot wait, its new writes do too, so the excess of a lasting overload stays in the client (journal/retry-budget.md).
 const (
-	maxRetryTokenCount   = 10000
+	maxRetryTokenCount   = 5000
 	retryTokensPerSecond = 500
 	// The success of an attempt also returns its own token. So the attempts in progress double with each round while all
 	// succeed, and stop growing when a sixth are refused.
 	tokensPerSuccess, tokensPerRefusal = 1, 4
+	// The writes of a slot beyond maxFreeWriteCount need a token too. A node that a sudden load has stalled sends no refusal.
+	maxFreeWriteCount = 1024
 	// maxAttemptDelay is the longest wait in a node's queue. A later reply is due to an outage, which a retry may outlast.
 	maxAttemptDelay = 1500 * time.Millisecond
 )
 
-var errNoRetryToken = protocol.Error("TRYAGAIN the client has not sent the write, because the nodes refuse other writes of its slot")
+var errNoRetryToken = protocol.Error("TRYAGAIN the client has not sent the write, because the nodes refuse or delay other writes of its slot")
 
 // retryBudget is that of one keyspace. The mutex of the Writer guards it.
 type retryBudget struct {
@@ -61,7 +63,7 @@ func (w *Writer) admitAttempt(write *Write, now instant) bool {
 		return true
 	}
 	b := w.getRetryBudget(write)
-	if write.retryAt == 0 && (write.hasUsedToken || len(write.triedNodes) > 0 || len(b.waitingWrites[write.Slot]) == 0) {
+	if write.retryAt == 0 && (write.hasUsedToken || len(write.triedNodes) > 0 || len(b.waitingWrites[write.Slot]) == 0 && w.slotWriteCounts[write.Slot] <= maxFreeWriteCount) {
 		return true
 	}
 	if write.awaitsRetryToken {

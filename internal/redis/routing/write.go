@@ -249,5 +249,8 @@ func (w *Writer) finishWrite(write *Write) {
 		write.timer.Stop()
 	}
 	delete(w.writes, write)
+	if w.slotWriteCounts[write.Slot]--; w.slotWriteCounts[write.Slot] == 0 {
+		delete(w.slotWriteCounts, write.Slot)
+	}
 	w.finishedWrites = append(w.finishedWrites, finishedWrite{write.Operation, err})
 }

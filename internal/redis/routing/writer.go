@@ -36,13 +36,14 @@ type Writer struct {
 	unfinishedWrites sync.WaitGroup
 
 	// mutex also guards the state of each Write and writeLink. releaseMutex unlocks it.
-	mutex          sync.Mutex
-	isClosed       bool
-	links          map[writeLinkKey][]*writeLink
-	reservedPools  map[writeLinkKey]*reservedPool
-	retryBudgets   map[topology.KeyspaceID]*retryBudget
-	writes         map[*Write]struct{}
-	finishedWrites []finishedWrite // For releaseMutex.
+	mutex           sync.Mutex
+	isClosed        bool
+	links           map[writeLinkKey][]*writeLink
+	reservedPools   map[writeLinkKey]*reservedPool
+	retryBudgets    map[topology.KeyspaceID]*retryBudget
+	writes          map[*Write]struct{}
+	slotWriteCounts map[Slot]int    // Of writes.
+	finishedWrites  []finishedWrite // For releaseMutex.
 }
 
 type finishedWrite struct {
@@ -56,6 +57,7 @@ func NewWriter(router *Router, options WriterOptions) *Writer {
 	options.AttemptLimiter = cmp.Or(options.AttemptLimiter, rate.NewLimiter(rate.Inf, 0))
 	w := &Writer{router: router, options: options, links: make(map[writeLinkKey][]*writeLink), writes: make(map[*Write]struct{})}
 	w.reservedPools, w.retryBudgets = make(map[writeLinkKey]*reservedPool), make(map[topology.KeyspaceID]*retryBudget)
+	w.slotWriteCounts = make(map[Slot]int)
 	w.ctx, w.cancel = context.WithCancel(router.ctx)
 	w.goroutines.Go(w.maintainLinks)
 	return w
@@ -73,6 +75,7 @@ func (w *Writer) StartWrite(write *Write) {
 	defer w.releaseMutex()
 	w.unfinishedWrites.Add(1)
 	w.writes[write] = struct{}{}
+	w.slotWriteCounts[write.Slot]++
 	write.startedAt = readClock()
 	w.advanceWrite(write, write.startedAt)
 }

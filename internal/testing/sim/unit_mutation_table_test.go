@@ -79,7 +79,7 @@ var unitMutations = map[string][]mutation{
 		{"r9-skip-on-half", "core/lease/promise_table.go", "rangelog.GetMajority(len(voters))-1", "(len(voters)-1)/2"},
 		{"r9-pairs-merged", "core/lease/promise_table.go", "} else if p.VisibleAt >", "}\nif p.VisibleAt >"},
 		{"r9-skip-during-committed-change", "core/lease/promise_table.go", "findLastVoterChange(c, c.Log.GetLastIndex()) != 0", "false"},
-		{"r9-skip-during-announced-change", "core/lease/promise_table.go", "pending.Restriction.Voters != nil", "false"},
+		{"r9-skip-during-announced-change", "core/lease/promise_table.go", "pending.Restriction.Voters != nil", "pending == nil"},
 		{"r9-majority-survives-snapshot", "core/lease/promise_table.go", "t.Postponement, t.isChanged = Postponement{}, true", ""},
 		{"r9-skip-ends-search", "core/lease/view.go", "v.Intents.SearchBackward(mayBlock) {", "v.Intents.SearchBackward(mayBlock) {\nif v.IsPostponed(pending.Index, pending.Schedule, now) {\nreturn storage.Position{}\n}\n}\nfor pending := range v.Intents.SearchBackward(mayBlock) {"},
 		{"r9-reader-shows-without-promises", "core/lease/view.go", "!v.IsShowable(next) || ", ""},
