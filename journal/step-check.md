@@ -15,14 +15,15 @@ Commands checked the voters' quorums once, at their start. The supervisor had it
 | **Bound how far the voters' time may be from the node's** | Chosen. The node reports how far the estimate extends beyond its own interval. That is high for a wrong node, and also while the voters disagree |
 
 The limit is 500 ms if a voter has a clock source, since two measured bounds of 100 ms explain up to 400 ms. Otherwise it is the 5 s within which voters without a source must agree.
-Below the limit, a dispute counts if the node has lost its bound, or if most voters would be disputed.
+Below the limit, a dispute counts if the node has lost its bound, or if it adds a disputed voter and leaves the undisputed ones no majority. Without "adds", asymmetric paths would also refuse `node add` within a site.
 
-**Cost.** If every standby is wrong, or the remaining voters disagree, no role moves, and a further crash can stop the cluster. The status names the obstacle.
+**Cost.** If every standby is wrong, the remaining voters disagree, or unstated asymmetries dispute both a voter and the standbys, no role moves, and a further crash can stop the cluster. The status names the obstacle.
 
 **Not covered.** `node replace` gives the votes to a node that has not started. A standby that is wrong by under 500 ms is accepted while an equally wrong voter hides the dispute.
 
 **The simulator** required every role to return after the faults, but half of its wrong sources stay wrong. In seed 78 the role then rightly stayed with the standby.
 In two of some thousand further seeds, correct sources at opposite ends of their bounds were disputed, with the same result.
-The check now makes the clocks exact once a supervisor reports them, and still requires the return.
+The check now makes the clocks exact once a supervisor reports them, and still requires the return. In two of 12,000 seeds even exact clocks stayed disputed, over paths whose directions differed by 25 and 36 ms.
+No node can tell that from a wrong source, so the refusal stays, and the check excepts a disputed site on such paths.
 
 **An abort** at first also needed the quorum of the configuration that it replaces. `TestAbortNeedsNoNewVoterThatFailedDuringTheSwitch` showed that this refuses the abort of a switch to a dead node, whose voters never took over.

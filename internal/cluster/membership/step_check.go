@@ -62,7 +62,9 @@ func checkQuorums(cluster *topology.Cluster, keyspaces []topology.KeyspaceID, vo
 func (r *Record) checkNewVoters(next *topology.Cluster, rangeID topology.RangeID, statuses Statuses) error {
 	current, voters := r.Cluster.GetVoters(rangeID), next.GetVoters(rangeID)
 	hasSources := slices.ContainsFunc(current, func(id topology.NodeID) bool { return statuses[id] != nil && statuses[id].HasClockSource })
-	hasUndisputedMajority := rangelog.IsQuorum(voters, func(id topology.NodeID) bool { return statuses[id] != nil && !statuses[id].IsClockDisputed })
+	// A dispute that leaves a node its bound is usually an asymmetric path, so it matters only if it could make a wrong time the majority's.
+	endangersMajority := countDisputedClocks(voters, statuses) > countDisputedClocks(current, statuses) &&
+		!rangelog.IsQuorum(voters, func(id topology.NodeID) bool { return statuses[id] != nil && !statuses[id].IsClockDisputed })
 	maxOffset := maxOffsetWithoutSources
 	if hasSources {
 		maxOffset = maxOffsetWithSources
@@ -72,13 +74,21 @@ func (r *Record) checkNewVoters(next *topology.Cluster, rangeID topology.RangeID
 		if state == nil || slices.Contains(current, id) || r.Change != nil && slices.Contains(r.Change.Origin.GetVoters(rangeID), id) {
 			continue
 		}
-		// A dispute that leaves the node its bound is usually an asymmetric path, which is harmless in a minority.
-		if offset := getMaxClockOffset(state); offset > maxOffset || hasSources && state.IsClockDisputed && (state.ClockBoundMs < 0 || !hasUndisputedMajority) {
+		if offset := getMaxClockOffset(state); offset > maxOffset || hasSources && state.IsClockDisputed && (state.ClockBoundMs < 0 || endangersMajority) {
 			return fmt.Errorf("node %s cannot become a voter, because its clock differs from those of the voters by up to %v; correct the clocks that leasekv status reports",
 				next.GetNode(id).Name, offset.Round(time.Millisecond))
 		}
 	}
 	return nil
+}
+
+func countDisputedClocks(voters []topology.NodeID, statuses Statuses) (count int) {
+	for _, id := range voters {
+		if state := statuses[id]; state != nil && state.IsClockDisputed {
+			count++
+		}
+	}
+	return count
 }
 
 // getMaxClockOffset also covers a node of an earlier release, which reports only ClockOffsetMs.

@@ -77,6 +77,12 @@ func TestOperatorsChangeGivesNoVoteToAWrongClock(t *testing.T) {
 	require.Empty(t, n.record.MeasureProgress(n.collectAllStatuses()).WaitingFor)
 }
 
+func TestAsymmetricPathsDoNotKeepVotesFromMovingWithinASite(t *testing.T) {
+	n := newSupervisedNodes(t)
+	n.setClocks(true, "a0 a1 b0 b1 c0 c1", status.Protocol{IsClockDisputed: true, ClockBoundMs: 4, ClockOffsetMs: 3})
+	n.beginRequest(newRemoval("a0"))
+}
+
 func TestStepWaitsWhileItWouldEndTheMajority(t *testing.T) {
 	n := newSupervisedNodes(t)
 	n.beginRequest(NewChange("demote", func(cluster *topology.Cluster) (*topology.Cluster, error) { return cluster.SetVoterRole("e", false) }))

@@ -17,7 +17,11 @@ import (
 	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
-const simulatedClusterID = "1"
+const (
+	simulatedClusterID = "1"
+	// clockAdvice is part of the obstacle of a move to a node whose clock may be wrong.
+	clockAdvice = "correct the clocks"
+)
 
 var errMoveExceedsAssumptions = errors.New("the move exceeds the assumptions")
 
@@ -154,10 +158,9 @@ func (s *simulation) checkRolesReturn() {
 	s.waitUntilServing()
 }
 
-// correctClocksThatBlockMoves follows the advice of a supervisor, because a clock fault can outlast the others, and sources at
-// opposite ends of their bounds can be disputed. A role that does not return to an exact clock is still a violation.
+// correctClocksThatBlockMoves follows the advice of a supervisor, because a clock fault can outlast the others.
 func (s *simulation) correctClocksThatBlockMoves() {
-	if !strings.Contains(s.lastObstacle, "correct the clocks") {
+	if !strings.Contains(s.lastObstacle, clockAdvice) {
 		return
 	}
 	for _, n := range s.nodes {
@@ -165,9 +168,15 @@ func (s *simulation) correctClocksThatBlockMoves() {
 	}
 }
 
+// needsStatedAsymmetry reports whether the site's role waits for clock.asymmetry, without which its paths look like a wrong clock.
+func (s *simulation) needsStatedAsymmetry(site string) bool {
+	return s.maxAsymmetry > 0 && strings.Contains(s.lastObstacle, clockAdvice) &&
+		slices.ContainsFunc(s.listProcesses(), func(p *process) bool { return p.node.site == site && p.engine.GetStatus().IsClockDisputed })
+}
+
 func (s *simulation) findReplacedSite() string {
 	for _, site := range s.cluster.Sites {
-		if site.ReplacedSite != "" && s.lastObstacle != errMoveExceedsAssumptions.Error() {
+		if site.ReplacedSite != "" && s.lastObstacle != errMoveExceedsAssumptions.Error() && !s.needsStatedAsymmetry(site.ReplacedSite) {
 			return fmt.Sprintf("%s votes instead of %s; the last obstacle is %q", site.Name, site.ReplacedSite, s.lastObstacle)
 		}
 	}
