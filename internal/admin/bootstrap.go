@@ -23,6 +23,9 @@ const absentNodeTimeout = 2 * time.Second
 // BootstrapCheckPath is the admin route that replies with status 409 if the node knows of members that its configuration omits.
 const BootstrapCheckPath = "/bootstrap/check"
 
+// BootstrapNoticePath is the admin route that takes a BootstrapRequest for a cluster that does not exist yet, and creates nothing.
+const BootstrapNoticePath = "/bootstrap/notice"
+
 // ErrAlreadyBootstrapped means that a node of the configuration has been a member of the running cluster.
 var ErrAlreadyBootstrapped = errors.New("the cluster is already bootstrapped")
 
@@ -76,6 +79,12 @@ func BootstrapCluster(ctx context.Context, configuration *config.Config, notInst
 	if len(cluster.Keyspaces) > 0 && !version.SupportsKeyspaces() {
 		return 0, fmt.Errorf("keyspaces need cluster version %d, but a node supports only %d: upgrade it first", topology.ClusterVersion9, version)
 	}
+	_ = CallEach(participants, func(_ int, node *participant) error { // A failure costs only duplicates in cluster scans.
+		if !node.hasAnswered {
+			return nil
+		}
+		return node.client.postBootstrapRequest(ctx, BootstrapNoticePath, BootstrapRequest{ClusterID: clusterID, ProcessID: node.processID})
+	})
 	participants = slices.DeleteFunc(participants, func(node *participant) bool { return !node.isVoter })
 	smallest := slices.MinFunc(participants, func(a, b *participant) int { return a.cpuCount - b.cpuCount })
 	shardCount := configuration.ChooseShardCount(smallest.cpuCount)

@@ -98,12 +98,17 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	return result, err
 }
 
-// Bootstrap calls Node.Bootstrap. No majority exists yet, so the first attempt has the node's certificate.
+// Bootstrap calls Node.Bootstrap.
 func (c *Client) Bootstrap(ctx context.Context, request BootstrapRequest) error {
+	return c.postBootstrapRequest(ctx, "/bootstrap", request)
+}
+
+// postBootstrapRequest presents the node's certificate in the first attempt, because no majority exists yet.
+func (c *Client) postBootstrapRequest(ctx context.Context, path string, request BootstrapRequest) error {
 	if certified, err := c.addCertificate(); err == nil { // Call reports the error if the node needs the certificate.
 		c = certified
 	}
-	return c.Call(ctx, http.MethodPost, "/bootstrap", request, nil)
+	return c.Call(ctx, http.MethodPost, path, request, nil)
 }
 
 // checkCertificate returns an error unless the node would take an action from c without a majority.

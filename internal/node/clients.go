@@ -31,7 +31,7 @@ func (s *server) createClientServer() (func() error, error) {
 	options := resp.Options{
 		NodeID: s.self.ID, Site: s.self.Site, Version: s.options.Version, KeyScanner: keyscan.NewLimitedScanner(scanner, s.getMaxUntrustedConnections()/2), RecordLocalRead: s.latencies.reads.Record,
 		MaxTotalMemory: int(s.capacity.limits.GetScalableMemoryBytes() / 8), MaxConnections: int(s.capacity.limits.GetBaseMemoryBytes() / memoryPerConnection),
-		GetClusterClientAddress: s.options.Config.GetClusterClientAddress, GetUsage: s.getUsage, CheckServing: s.checkServing, IsRestarted: s.hadClusterID,
+		GetClusterClientAddress: s.options.Config.GetClusterClientAddress, GetUsage: s.getUsage, CheckServing: s.checkServing, HasSeenAllSlotMaps: s.hasSeenAllSlotMaps,
 		CursorTags: s.loadCursorTags(), SaveCursorTags: s.saveCursorTags, RecordDelayedRead: s.recordDelayedRead, AreSettingsConfirmed: s.areSettingsConfirmed,
 	}
 	options.MaxConnections = min(options.MaxConnections, int(s.capacity.limits.GetClientFileCount()))
@@ -45,7 +45,7 @@ func (s *server) createClientServer() (func() error, error) {
 		return nil, err
 	}
 	s.readDelay.clients.Store(s.clients)
-	s.adminRoutes = append(s.adminRoutes, s.slotMonitor.NewHeartbeatRoute())
+	s.adminRoutes = append(s.adminRoutes, s.slotMonitor.NewHeartbeatRoute(), s.newBootstrapNoticeRoute())
 	return s.slotMonitor.Start(slotmonitor.Options{Node: s, Self: s.self, NewClient: s.newNodeClient, NotifyClients: s.clients.UpdateSlotMap}), nil
 }
 

@@ -98,6 +98,9 @@ type server struct {
 	slotMonitor  slotmonitor.Monitor
 	auditLog     resp.AuditLog
 
+	// announcedClusterID is the cluster that was about to be created while this process ran, or zero.
+	announcedClusterID atomic.Uint64
+
 	memoryRequirement atomic.Pointer[cachedMemoryRequirement]
 }
 

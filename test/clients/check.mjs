@@ -8,7 +8,7 @@ import { Cluster, Command, Redis } from "ioredis";
 import nodeRedis from "redis";
 import nodeRedis4 from "redis4"; // Version 4 converts cursors to numbers.
 
-const { addresses, caFile, username, password, isCluster, prefix, readTimeoutSeconds } = JSON.parse(process.argv[3]);
+const { addresses, caFile, username, password, isCluster, prefix, readTimeoutSeconds, allowsDuplicates } = JSON.parse(process.argv[3]);
 const seeds = addresses.map((address) => ({ host: address.split(":")[0], port: Number(address.split(":")[1]) }));
 const ca = caFile ? fs.readFileSync(caFile) : undefined;
 const ignoreError = () => {}; // The calls that fail report the error too.
@@ -191,7 +191,7 @@ async function checkScan() {
     for await (const page of scanNode(node)) keys = keys.concat(page);
     totalCount += await countKeys(node);
   }
-  assert.deepEqual(keys.sort(), expected.sort());
+  assert.deepEqual((allowsDuplicates ? [...new Set(keys)] : keys).sort(), expected.sort());
   assert.equal(totalCount, expected.length);
 }
 

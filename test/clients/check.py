@@ -165,7 +165,7 @@ def check_burst():
 
 def check_scan():
     expected = sorted(f"key:{index}" for index in range(300))
-    assert sorted(reader.scan_iter()) == expected
+    assert sorted(set(reader.scan_iter()) if endpoint["allowsDuplicates"] else reader.scan_iter()) == expected
     assert (reader.dbsize(target_nodes=reader.PRIMARIES) if endpoint["isCluster"] else reader.dbsize()) == len(expected)
 
 

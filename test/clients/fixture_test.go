@@ -34,6 +34,8 @@ type endpoint struct {
 	IsCluster bool     `json:"isCluster"`
 	// ReadTimeoutSeconds applies to readers.
 	ReadTimeoutSeconds int `json:"readTimeoutSeconds"`
+	// AllowsDuplicates lets a scan list a key more than once.
+	AllowsDuplicates bool `json:"allowsDuplicates"`
 	// Prefix makes the keys of a test unique.
 	Prefix string `json:"prefix"`
 

@@ -3,10 +3,12 @@ package clients
 import (
 	"context"
 	"fmt"
+	"os/exec"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
@@ -20,6 +22,35 @@ func listScannedKeys() (keys []string) {
 		keys = append(keys, fmt.Sprint("key:", index))
 	}
 	return keys
+}
+
+func (e endpoint) requireScannedKeys(t *testing.T, keys []string) {
+	if t.Logf("the scan returned %d names for %d keys", len(keys), scannedKeyCount); e.AllowsDuplicates {
+		keys = slices.Compact(slices.Sorted(slices.Values(keys)))
+	}
+	require.ElementsMatch(t, listScannedKeys(), keys)
+}
+
+// restartSite stops and starts each node of london in turn, and returns once every node's slot map lists all of them.
+func restartSite(t *testing.T, executable string, target endpoint) {
+	hasCompleteMap := func(address string) bool {
+		node := redis.NewClient(&redis.Options{Addr: address, Username: target.Username, Password: target.Password, TLSConfig: target.tlsConfig})
+		defer node.Close()
+		addresses := map[string]bool{}
+		for _, interval := range node.ClusterSlots(t.Context()).Val() {
+			addresses[interval.Nodes[0].Addr] = true
+		}
+		return len(addresses) == len(target.Addresses) && node.DBSize(t.Context()).Val() == scannedKeyCount
+	}
+	for index := range target.Addresses {
+		for _, action := range []string{"stop", "start"} {
+			output, err := exec.CommandContext(t.Context(), executable, "fault", action, fmt.Sprint("london-", index), "--data-dir", target.directory).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+		}
+		for _, address := range target.Addresses {
+			require.Eventually(t, func() bool { return hasCompleteMap(address) }, 4*rerouteTimeout, 50*time.Millisecond)
+		}
+	}
 }
 
 func checkGoRedisScan(t *testing.T, target endpoint) {
@@ -40,7 +71,7 @@ func checkGoRedisScan(t *testing.T, target endpoint) {
 	case *redis.Client:
 		require.NoError(t, scanNode(t.Context(), client))
 	}
-	require.ElementsMatch(t, listScannedKeys(), keys)
+	target.requireScannedKeys(t, keys)
 	requireResult(t, fmt.Sprint(scannedKeyCount))(client.DBSize(t.Context()).Result())
 }
 
@@ -57,7 +88,7 @@ func checkValkeyGoScan(t *testing.T, target endpoint) {
 		require.NoError(t, err)
 		totalCount += keyCount
 	}
-	require.ElementsMatch(t, listScannedKeys(), keys)
+	target.requireScannedKeys(t, keys)
 	require.EqualValues(t, scannedKeyCount, totalCount)
 }
 
@@ -82,6 +113,20 @@ func TestEachKeyIsListedAndCountedOnce(t *testing.T) {
 			_, err := pipeline.Exec(t.Context())
 			require.NoError(t, err)
 			runChecks(t, target, checks)
+			if layout.copyCount == 1 {
+				return
+			}
+			t.Run("after a rolling restart", func(t *testing.T) {
+				restartSite(t, executable, target)
+				restartedChecks := map[string]func(*testing.T, endpoint){}
+				for name, check := range checks {
+					restartedChecks[name] = func(t *testing.T, target endpoint) {
+						target.AllowsDuplicates = target.IsCluster
+						check(t, target)
+					}
+				}
+				runChecks(t, target, restartedChecks)
+			})
 		})
 	}
 }

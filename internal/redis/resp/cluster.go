@@ -53,7 +53,6 @@ func newSiteHandler(appendReply func(*connection, siteView)) handler {
 	return func(c *connection, _ [][]byte) error {
 		view, err := c.server.buildSiteView()
 		if err == nil {
-			c.recordMapSent(c.server.getTime())
 			appendReply(c, view)
 		}
 		return err

@@ -90,7 +90,6 @@ func newConnection(server *Server, transport *eventloop.Socket, id int64) *conne
 	c.socket.setTransport(transport, server)
 	c.pipeline.server, c.pipeline.socket, c.pipeline.abandonment = server, &c.socket, &c.abandonment
 	c.abandonment = AbandonmentDetector{Socket: transport, Stalls: &server.inputMonitor.Stalls}
-	c.routing.mapTime = server.getTime()
 	c.pipeline.queuedWrites.userCount, c.pipeline.waitingReads.userCount = &server.writerCount, &server.readerCount
 	c.pipeline.progress.L = &c.pipeline.mutex
 	c.openedAt = time.Now()

@@ -244,6 +244,9 @@ func startTLSSite(t testing.TB, options Options) *testSite {
 func startSite(t testing.TB, options Options) *testSite {
 	site := &testSite{fakeBackend: &fakeBackend{records: map[string]storage.Record{}, diskReads: make(chan struct{})}}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.HasSeenAllSlotMaps == nil {
+		options.HasSeenAllSlotMaps = func() bool { return true }
+	}
 	var listeners []net.Listener
 	var nodes []topology.Node
 	for index := range 2 {

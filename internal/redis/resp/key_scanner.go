@@ -67,12 +67,9 @@ func (c *connection) handleDatabaseSize([][]byte) error {
 func (c *connection) selectScanScope(scopes *scopeSet, cursor, siteTag uint64) (scope, error) {
 	candidates := []scope{{intervals: scopes.site.intervals, tag: siteTag}}
 	if c.clientKind == ClusterClient {
-		if cursor == 0 {
-			return scopes.selectScanScope(c.estimateMapTime()), nil
-		}
-		candidates = []scope{scopes.configured}
-		for _, other := range scopes.scans { // A pooling client continues on other connections.
-			candidates = append(candidates, other.scope)
+		candidates = []scope{scopes.whole, scopes.sinceStart, scopes.configured} // A cursor may be from before a restart.
+		if hasSeenAllMaps := c.server.options.HasSeenAllSlotMaps; cursor == 0 && hasSeenAllMaps != nil && hasSeenAllMaps() {
+			return scopes.sinceStart, nil
 		}
 	}
 	for _, candidate := range candidates {

@@ -27,9 +27,6 @@ const (
 
 // routingState is what a connection shows of its client's slot map.
 type routingState struct {
-	// mapTime is when the connection was opened, or last got the slot map. It changes under scopeTracker.mutex.
-	mapTime      time.Time
-	hasLoadedMap bool
 	// redirectedAt has the time of the last MOVED of each slot, and lastSlotAddedAt that of the last new slot.
 	redirectedAt    map[topology.Slot]time.Time
 	lastSlotAddedAt time.Time

@@ -2,17 +2,32 @@ package resp
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
+func hasMissedSlotMaps() bool { return false }
+
 // A client whose map predates a restart of its only node sends the same bytes as one with the current map.
-func TestClusterScanWithoutEarlierConnectionNeedsCurrentSlotMap(t *testing.T) {
-	site := startSite(t, Options{IsRestarted: true})
+func TestRestartedNodeListsEveryKeyForMapOfAnyAge(t *testing.T) {
+	site := startSite(t, Options{HasSeenAllSlotMaps: hasMissedSlotMaps})
 	site.setSlotMap(site.GetSlotMap())
 	keys := site.addKeys("key:%d", 100)
-	site.advanceClock(2 * staleMapPeriod)
-	firstNodeKeys := site.dialClusterPort(t, 0).scanToEnd(0, 7)
-	require.Less(t, len(firstNodeKeys), len(keys))
-	require.ElementsMatch(t, keys, append(firstNodeKeys, site.dialClusterPort(t, 1).scanToEnd(0, 7)...))
+	site.advanceClock(365 * 24 * time.Hour)
+	require.Equal(t, keys, site.dialClusterPort(t, 0).scanToEnd(0, 7))
+}
+
+// The client got its map from a node that has left, or took its list of nodes before it reloaded the map.
+func TestNodeListsFormerRangesWhateverTheConnectionShows(t *testing.T) {
+	for _, script := range []string{"PING => +PONG", "CLUSTER SLOTS => [[:0 :8191..."} {
+		site := startSite(t, Options{})
+		site.setSlotMap(newSlotMap(16, nodeIDs{1}, nodeIDs{1}))
+		keys := site.addKeys("key:%d", 100)
+		site.setSlotMap(newSlotMap(16, nodeIDs{1, 2}, nodeIDs{1, 2}))
+		site.advanceClock(365 * 24 * time.Hour)
+		client := site.dialClusterPort(t, 0)
+		client.runScript(script)
+		require.Equal(t, keys, client.scanToEnd(0, 7))
+	}
 }

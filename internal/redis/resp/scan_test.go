@@ -208,11 +208,11 @@ func TestClusterScanHasNoSilentGapWhenRangesMove(t *testing.T) {
 	site.setSlotMap(newSlotMap(16, nodeIDs{1, 1, 1, 2}, nodeIDs{1, 1, 1, 2}))
 	second.runScript(fmt.Sprintf("SCAN %d => -ERR invalid cursor: it is from another node, or the slot map has changed...", cursor))
 	cursor, page := second.scanOnce(0, 1)
-	site.advanceClock(2 * staleMapPeriod)
+	site.advanceClock(time.Hour)
 	site.closeClients(t, first, second)
 	first, second = site.dialClusterPort(t, 0), site.dialClusterPort(t, 1)
 	require.ElementsMatch(t, keys, slices.Concat(scanned, page, second.scanToEnd(cursor, 7)))
-	require.ElementsMatch(t, keys, append(first.scanToEnd(0, 7), second.scanToEnd(0, 7)...))
+	require.Subset(t, append(first.scanToEnd(0, 7), second.scanToEnd(0, 7)...), keys)
 
 	// Ranges move between two other nodes.
 	cursor, _ = second.scanOnce(0, 1)
@@ -234,9 +234,9 @@ func TestClusterScanHasNoSilentGapWhenANodeFailsAndReturns(t *testing.T) {
 	client.runScript(fmt.Sprint("DBSIZE => :", len(ownKeys)))
 
 	site.setSlotMap(newSlotMap(16, nodeIDs{1, 2}, nodeIDs{2, 2}))
-	site.advanceClock(2 * staleMapPeriod)
+	site.advanceClock(time.Hour)
 	site.closeClients(t, client)
-	require.Equal(t, ownKeys, site.dialClusterPort(t, 0).scanToEnd(0, 7), "a replaced primary lists its ranges")
+	require.Equal(t, keys, site.dialClusterPort(t, 0).scanToEnd(0, 7), "a replaced primary lists its ranges, and those that it has served")
 }
 
 func (s *testSite) advanceClock(duration time.Duration) { s.clockOffset.Add(int64(duration)) }
@@ -256,9 +256,6 @@ func TestClusterScanWithAnOldSlotMapOmitsNoKey(t *testing.T) {
 			client = site.dialClusterPort(t, 0)
 		}
 		require.Equal(t, keys, client.scanToEnd(0, 7))
-
-		client.runScript("CLUSTER SLOTS => [[:0 :8191...")
-		require.ElementsMatch(t, keys, append(client.scanToEnd(0, 7), site.dialClusterPort(t, 1).scanToEnd(0, 7)...))
 	}
 }
 
@@ -278,7 +275,7 @@ func TestEpochChangesWithEverySlotMap(t *testing.T) {
 	}
 }
 
-// closeClients returns once no server has a connection, whose age would widen the scans of its host.
+// closeClients returns once no server has a connection.
 func (s *testSite) closeClients(t *testing.T, clients ...*testClient) {
 	for _, client := range clients {
 		require.NoError(t, client.socket.Close())
@@ -286,17 +283,6 @@ func (s *testSite) closeClients(t *testing.T, clients ...*testClient) {
 	for _, server := range s.servers {
 		waitUntil(t, func() bool { return len(server.listConnections()) == 0 })
 	}
-}
-
-func TestRestartedNodeListsRangesOfEarlierSlotMaps(t *testing.T) {
-	site := startSite(t, Options{IsRestarted: true})
-	site.setSlotMap(site.GetSlotMap())
-	keys := site.addKeys("key:%d", 100)
-	client := site.dialClusterPort(t, 0)
-	require.Equal(t, keys, client.scanToEnd(0, 7))
-	site.closeClients(t, client)
-	site.advanceClock(2 * staleMapPeriod)
-	require.ElementsMatch(t, keys, append(site.dialClusterPort(t, 0).scanToEnd(0, 7), site.dialClusterPort(t, 1).scanToEnd(0, 7)...))
 }
 
 func TestClusterScanAfterOtherProcessOfHostHasLoadedSlotMap(t *testing.T) {
@@ -329,7 +315,7 @@ func TestCursorIsInvalidAfterSlotsMoveDuringRestart(t *testing.T) {
 	site.addKeys("key:%d", 100)
 	cursor, _ := site.dialClusterPort(t, 0).scanOnce(0, 1)
 	require.Len(t, saved, 1)
-	options := Options{IsRestarted: true, CursorTags: <-saved}
+	options := Options{HasSeenAllSlotMaps: hasMissedSlotMaps, CursorTags: <-saved}
 	for slotMap, expected := range map[*SlotMap]string{before: "[...", after: "-ERR invalid cursor..."} {
 		site = startSite(t, options)
 		site.setSlotMap(slotMap)
@@ -361,7 +347,7 @@ func TestOldConnectionWidensScanOnlyByRangesOfEarlierSlotMaps(t *testing.T) {
 		client.runScript("PING => +PONG")
 	}
 	site.setSlotMap(newSlotMap(16, nodeIDs{1, 2, 2, 2}, nodeIDs{1, 2, 2, 2}))
-	site.advanceClock(2 * staleMapPeriod)
+	site.advanceClock(time.Hour)
 	for index, expected := range [][]string{selectKeys(0, 1), selectKeys(1, 2, 3)} {
 		require.Equal(t, expected, oldClients[index].scanToEnd(0, 7))
 		require.Equal(t, expected, site.dialClusterPort(t, index).scanToEnd(0, 7))

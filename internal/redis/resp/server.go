@@ -104,8 +104,9 @@ type Options struct {
 	// AnswerTimeout bounds the time from the arrival of a write, or the start of a read, to its answer, including the
 	// wait behind others. Bulk mode multiplies it by protocol.BulkTimeoutFactor. It defaults to 3.9 s.
 	AnswerTimeout time.Duration
-	// IsRestarted says that clients may have a slot map from before this process.
-	IsRestarted bool
+	// HasSeenAllSlotMaps reports whether this process has noticed every move of slots since the cluster's creation. Unless
+	// it does, the scan of a cluster client covers the whole site. It may be nil, and does not block.
+	HasSeenAllSlotMaps func() bool
 	// CursorTags is the last argument of SaveCursorTags in the previous process.
 	CursorTags CursorTags
 	// SaveCursorTags, if not nil, stores its argument, which it may retain. It does not block.
@@ -187,7 +188,7 @@ func NewServer(backend Backend, options Options) (*Server, error) {
 		memory:       &memoryBudget{limit: options.MaxTotalMemory},
 		getTime:      time.Now,
 		startTimer:   time.AfterFunc,
-		scopes:       scopeTracker{isRestarted: options.IsRestarted, nodeID: options.NodeID, getSlotMap: backend.GetSlotMap},
+		scopes:       scopeTracker{nodeID: options.NodeID, getSlotMap: backend.GetSlotMap},
 		connections:  make(map[*connection]struct{}),
 	}
 	server.scopes.savedTags, server.scopes.hashesByTag = options.CursorTags, maps.Clone(options.CursorTags)

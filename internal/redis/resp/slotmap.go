@@ -1,10 +1,7 @@
 package resp
 
 import (
-	"cmp"
 	"encoding/binary"
-	"net"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -13,13 +10,6 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/slotmap"
-)
-
-const (
-	// staleMapPeriod is how much older a client's slot map may be than any sign of that client at this node.
-	staleMapPeriod = 2 * time.Minute
-	// maxClientHostCount bounds scopeTracker.mapSentAt.
-	maxClientHostCount = 1 << 16
 )
 
 // SlotMap is a node's view of its site. It is immutable.
@@ -86,12 +76,6 @@ func (t *scopeTracker) assignTag(hash uint64) uint64 {
 	return tag
 }
 
-// scanScope is the scope of a client whose slot map is not from before oldestMapTime.
-type scanScope struct {
-	scope
-	oldestMapTime time.Time
-}
-
 // scopeSet is what a node enumerates under one slot map. It is immutable.
 type scopeSet struct {
 	slotMap *SlotMap
@@ -100,46 +84,33 @@ type scopeSet struct {
 	epoch int64
 	// site has every range, configured those of which this node is the primary, and served those that it serves.
 	site, configured, served scope
-	// scans is ordered from the smallest scope, for a client with the current map, to the largest, whose oldestMapTime is zero.
-	scans []scanScope
-}
-
-func (s *scopeSet) selectScanScope(mapTime time.Time) scope {
-	return s.scans[slices.IndexFunc(s.scans, func(candidate scanScope) bool { return !mapTime.Before(candidate.oldestMapTime) })].scope
+	// A client shows neither the version nor the age of its slot map, so its scan covers what any map may expect of this
+	// node. That is sinceStart for the maps since this process started, and otherwise whole, which has every range.
+	sinceStart, whole scope
 }
 
 // scopeTracker follows the slot map. Its methods are safe for concurrent use.
 type scopeTracker struct {
-	nodeID      topology.NodeID
-	getSlotMap  func() *SlotMap
-	isRestarted bool
+	nodeID     topology.NodeID
+	getSlotMap func() *SlotMap
 
 	mutex       sync.Mutex
 	current     *scopeSet
 	hashesByTag map[uint64]uint64
 	savedTags   CursorTags // Immutable.
-	// movedAt has, by range, the last change of the slot map after which a client with an earlier map might get the
-	// range from no other node.
-	movedAt map[int]time.Time
-	// mapSentAt has the times at which each client host got the slot map from this node. The zero address stands for
-	// the hosts beyond maxClientHostCount.
-	mapSentAt map[netip.Addr]sendTimes
+	// movedRanges has the ranges that a client with an earlier map might get from no other node.
+	movedRanges map[int]bool
 }
-
-type sendTimes struct{ first, last time.Time }
 
 // updateScopes returns the scopes of the current slot map.
 func (t *scopeTracker) updateScopes(now time.Time) *scopeSet {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if slotMap := t.getSlotMap(); t.current == nil {
-		t.movedAt, t.mapSentAt = make(map[int]time.Time), make(map[netip.Addr]sendTimes)
-		for index := 0; t.isRestarted && index < len(slotMap.Primaries); index++ {
-			t.movedAt[index] = now // The previous process may have served any range.
-		}
+		t.movedRanges = make(map[int]bool)
 		t.current = t.buildScopes(slotMap, now.UnixMilli())
 	} else if !slotMap.IsEqual(t.current.slotMap) {
-		t.recordMoves(t.current.slotMap, slotMap, now)
+		t.recordMoves(t.current.slotMap, slotMap)
 		t.current = t.buildScopes(slotMap, max(now.UnixMilli(), t.current.epoch+1))
 	}
 	return t.current
@@ -150,80 +121,25 @@ func (t *scopeTracker) isOwnRange(m *SlotMap, index int) bool {
 }
 
 // recordMoves records the ranges that leave this node, and those that go to a node which previous does not list.
-func (t *scopeTracker) recordMoves(previous, next *SlotMap, now time.Time) {
+func (t *scopeTracker) recordMoves(previous, next *SlotMap) {
 	listedNodes := slices.Compact(slices.Clone(previous.ServingNodes))
 	for index, id := range next.ServingNodes {
 		if !t.isOwnRange(next, index) && (t.isOwnRange(previous, index) || !slices.Contains(listedNodes, id)) {
-			t.movedAt[index] = now
+			t.movedRanges[index] = true
 		}
 	}
 }
 
 func (t *scopeTracker) buildScopes(m *SlotMap, epoch int64) *scopeSet {
-	built := &scopeSet{
+	return &scopeSet{
 		slotMap: m, epoch: epoch,
 		site:       scope{intervals: m.SelectIntervals(func(int) bool { return true })},
 		configured: t.buildNodeScope(m, m.Primaries, func(index int) bool { return m.Primaries[index] == t.nodeID }),
 		served:     t.buildNodeScope(m, m.ServingNodes, func(index int) bool { return m.ServingNodes[index] == t.nodeID }),
+		sinceStart: t.buildNodeScope(m, m.ServingNodes, func(index int) bool { return t.isOwnRange(m, index) || t.movedRanges[index] }),
+		whole:      t.buildNodeScope(m, m.ServingNodes, func(int) bool { return true }),
 	}
-	moveTimes := []time.Time{{}}
-	for _, movedAt := range t.movedAt {
-		if !slices.Contains(moveTimes, movedAt) {
-			moveTimes = append(moveTimes, movedAt)
-		}
-	}
-	slices.SortFunc(moveTimes, time.Time.Compare)
-	for _, mapTime := range slices.Backward(moveTimes) {
-		isListed := func(index int) bool { return t.isOwnRange(m, index) || t.movedAt[index].After(mapTime) }
-		built.scans = append(built.scans, scanScope{t.buildNodeScope(m, m.ServingNodes, isListed), mapTime})
-	}
-	return built
 }
 
 // UpdateSlotMap makes the server notice a change of Backend.GetSlotMap. The caller repeats it at short intervals.
 func (s *Server) UpdateSlotMap() { s.scopes.updateScopes(s.getTime()) }
-
-func (c *connection) getClientHost() netip.Addr {
-	address, _ := c.socket.RemoteAddr().(*net.TCPAddr)
-	return address.AddrPort().Addr()
-}
-
-// getHostKey returns the key of host in mapSentAt. It requires mutex.
-func (t *scopeTracker) getHostKey(host netip.Addr) netip.Addr {
-	if _, isKnown := t.mapSentAt[host]; isKnown || len(t.mapSentAt) < maxClientHostCount {
-		return host
-	}
-	return netip.Addr{}
-}
-
-// recordMapSent follows a call of updateScopes whose map the client receives.
-func (c *connection) recordMapSent(now time.Time) {
-	t := &c.server.scopes
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	key := t.getHostKey(c.getClientHost())
-	t.mapSentAt[key] = sendTimes{first: cmp.Or(t.mapSentAt[key].first, now), last: now}
-	c.routing.mapTime, c.routing.hasLoadedMap = now, true
-}
-
-// estimateMapTime returns a lower bound of the time at which the client loaded its slot map. A client shows neither the
-// version of its map nor its process. So unless this connection has loaded the map, the client may be the one behind
-// any open connection of its host, or behind any map that its host got here.
-func (c *connection) estimateMapTime() time.Time {
-	if c.routing.hasLoadedMap {
-		return c.routing.mapTime.Add(-staleMapPeriod)
-	}
-	t, host, connections := &c.server.scopes, c.getClientHost(), c.server.listConnections()
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	bounds := []time.Time{c.routing.mapTime.Add(-staleMapPeriod)}
-	if sentAt, isKnown := t.mapSentAt[t.getHostKey(host)]; isKnown {
-		bounds = append(bounds, sentAt.first, sentAt.last.Add(-staleMapPeriod))
-	}
-	for _, other := range connections {
-		if other.clientKind == ClusterClient && other.getClientHost() == host {
-			bounds = append(bounds, other.routing.mapTime.Add(-staleMapPeriod))
-		}
-	}
-	return slices.MinFunc(bounds, time.Time.Compare)
-}

@@ -12,6 +12,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/dev/devcluster"
 	"github.com/leasekv/leasekv/internal/dev/diskfault"
 )
@@ -133,4 +134,26 @@ func TestScanAcrossARangeMove(t *testing.T) {
 	require.ElementsMatch(t, keys, append(finishScan(t, standalone, cursor), firstPage...))
 	require.ErrorContains(t, routed.Scan(ctx, routedCursor, "*", 7).Err(), "the slot map has changed")
 	require.ElementsMatch(t, keys, finishScan(t, routed, 0), "a client that does not know a-1 yet")
+}
+
+// A slot map from before the loss of the disk may give the node every slot.
+func TestEmptiedNodeListsEveryKeyForClusterClient(t *testing.T) {
+	cluster, keys := startScannedCluster(t, 2, "copies_per_site=2")
+	node, err := cluster.FindNode("b-0")
+	require.NoError(t, err)
+	require.NoError(t, cluster.KillNode(t.Context(), node.Name))
+	require.NoError(t, os.RemoveAll(node.DataDirectory))
+	require.NoError(t, cluster.StartNode(t.Context(), node.Name))
+	configuration, err := config.Load(cluster.GetConfigPath())
+	require.NoError(t, err)
+	routed := redis.NewClient(&redis.Options{Addr: configuration.GetListenAddresses(node.Name).ClusterClient})
+	defer routed.Close()
+	waitUntil(t, func() error {
+		var listed []string
+		iterator := routed.Scan(t.Context(), 0, "*", 7).Iterator()
+		if listed = slices.AppendSeq(listed, iterator.Vals(t.Context())); iterator.Err() == nil {
+			require.ElementsMatch(t, keys, listed)
+		}
+		return iterator.Err()
+	})
 }
