@@ -213,6 +213,7 @@ func (c *connection) consumeInput(size int) {
 		}
 		unparsed = unparsed[size:]
 		c.hasFurtherInput = len(unparsed) > 0
+		c.recordUnexecutedInput(true, c.hasFurtherInput)
 		if c.server.options.PrefetchKeys != nil && !c.needsAuthentication() {
 			c.prefetcher.prepareCommand(c.parser.Arguments, unparsed, &c.server.options)
 		}
@@ -233,6 +234,7 @@ func (c *connection) consumeInput(size int) {
 			c.dropBuffersAbove(maxRetainedSize) // The next command may wait for a client that does not read.
 		}
 	}
+	c.recordUnexecutedInput(false, len(unparsed) > 0)
 	c.prefetcher.discardBatch()
 	c.commandCount.Add(commandCount)
 	if err == nil {

@@ -1,5 +1,15 @@
 package resp
 
+import "sync/atomic"
+
+// The values of resendGuard.unexecutedInput.
+const (
+	noInput int32 = iota
+	// lastCommandInput is the command that is being executed, until addReply tells whether it writes.
+	lastCommandInput
+	furtherInput
+)
+
 // resendGuard decides which refusals a client library may resend. A library resends a refused command after its
 // successors have run, or repeats the whole pipeline with its applied writes. So once a connection has pipelined a
 // write, its refusals get protocol.PipelinedSuffix. That state is permanent, because a successor may be in the network.
@@ -10,6 +20,8 @@ type resendGuard struct {
 	soleWrite *pendingReply
 	// isInputUnchecked delays that reply until the connection has read its available input.
 	isInputUnchecked bool
+	// unexecutedInput may hold a write, so a refusal that is sent meanwhile gets the suffix too. Only the connection's goroutine changes it.
+	unexecutedInput atomic.Int32
 }
 
 func (g *resendGuard) addReply(pending *pendingReply, isWrite bool) {
@@ -18,6 +30,7 @@ func (g *resendGuard) addReply(pending *pendingReply, isWrite bool) {
 	}
 	pending.isGuarded = true
 	g.unsentCount++
+	g.unexecutedInput.CompareAndSwap(lastCommandInput, noInput)
 }
 
 func (g *resendGuard) isDelaying(pending *pendingReply) bool {
@@ -27,7 +40,7 @@ func (g *resendGuard) isDelaying(pending *pendingReply) bool {
 // removeReply precedes the sending of pending.
 func (g *resendGuard) removeReply(pending *pendingReply) {
 	if pending.isGuarded {
-		pending.forbidsResend = g.hasPipelinedWrite
+		pending.forbidsResend = g.hasPipelinedWrite || g.unexecutedInput.Load() != noInput
 		g.unsentCount--
 	}
 	if pending == g.soleWrite {
@@ -54,6 +67,21 @@ func (c *connection) reportInput(hasInput bool) {
 		g := &c.pipeline.resends
 		g.hasPipelinedWrite, g.isInputUnchecked = g.hasPipelinedWrite || hasInput && g.soleWrite != nil, false
 	})
+}
+
+// recordUnexecutedInput precedes each command, and follows the last one of an input.
+func (c *connection) recordUnexecutedInput(hasCommand, hasFurtherInput bool) {
+	state := noInput
+	switch {
+	case !c.mayResend():
+	case hasFurtherInput:
+		state = furtherInput
+	case hasCommand && c.pipeline.isBusy.Load():
+		state = lastCommandInput
+	}
+	if current := &c.pipeline.resends.unexecutedInput; current.Load() != state {
+		current.Store(state)
+	}
 }
 
 // enqueueRefusal answers a command on keys that is refused before it becomes a request.

@@ -67,6 +67,24 @@ func TestRefusalInPipelineWithWriteHasCodeThatNoLibraryResends(t *testing.T) {
 	}
 }
 
+// The library would repeat the whole pipeline, with the write that the connection has not parsed yet.
+func TestRefusalOfReadBeforeUnparsedInputIsNotResendable(t *testing.T) {
+	for _, start := range siteStarters {
+		site := start(t, Options{})
+		site.update(func() { site.isHolding, site.hasNoLease = true, true })
+		client := site.dialClusterPort(t, 0)
+		client.sendText(encodeCommand("GET", "card") + "*2\r\n$4\r\nIN")
+		site.refuseRequests(t, 1, command.EncodeTryAgain("cause"))
+		client.expectReplies("-TRYAGAIN_PIPELINED cause")
+
+		client.sendText("FO\r\n$4\r\nnone\r\n")
+		client.readReply()
+		client.sendCommands("GET card")
+		site.refuseRequests(t, 1, command.EncodeTryAgain("cause"))
+		client.expectReplies("-TRYAGAIN cause")
+	}
+}
+
 func TestRefusalsOfPipelinedReadsStayResendable(t *testing.T) {
 	site := startSite(t, Options{})
 	site.update(func() { site.isHolding, site.hasNoLease = true, true })
