@@ -54,7 +54,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [Deduplication records](deduplication-records.md)
 - [A debit happens once](once.md)
 - [SCAN, cluster clients and WATCH](scan.md)
-- [Why nodes do not refuse clients with old slot maps](slot-map-assumptions.md)
+- [Clients with old slot maps: complete scans, and why no server can order their unawaited writes](slot-map-assumptions.md)
 - [The proxy on package routing](proxy-routing.md)
 - [The proxy on event loops](proxy-event-loops.md)
 - [Hashes](hashes.md)

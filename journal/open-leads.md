@@ -20,7 +20,7 @@ These leads were tried on real processes of `b1d367f`:
 |---|---|---|
 | ioredis reorders unawaited writes after a crash | Pairs of writes of one key, 0 to 20 ms apart, through six crashes in a site of three nodes | **Reproduced:** 163 to 170 of 21,533 to 26,338 pairs, in three runs. It drops the node from its pool, and then sends that node's keys to other nodes, which all serve them. With `clusterNodeRetryStrategy` and a reload of the map at `node error`, as the manual now has: 0 of 21,237 and 0 of 22,119. node-redis: 0 of 27,047 |
 | Slot moves reorder them | The same, with six graceful restarts | **Reproduced:** ioredis 1 of 27,263, node-redis 0 of 27,815; earlier 3 and 1 of about 47,000. Two connections of one client look like two clients, so no node can order them. Awaited pairs, which the manual requires: 0 of 101,202 in both tests |
-| A scan with an old map misses keys | A client loads the map while one of two nodes is down, and disconnects. It scans 140 s after that node's return | **Reproduced** if the other node has restarted too: 498 of 1,000 keys, without an error. All 1,000 without that restart, or 5 s after it. The client sends the same bytes as one with the current map, for which the reply is right ([options](bugs/scan-omits-or-lists-wrong-keys.md)). The manual tells such a client to reload its map |
+| A scan with an old map misses keys | A client loads the map while one of two nodes is down, and disconnects. It scans 140 s after that node's return | **Reproduced** if the other node has restarted too: 498 of 1,000 keys, without an error. All 1,000 without that restart, or 5 s after it. The client sends the same bytes as one with the current map, for which the reply is right ([options](bugs/scan-omits-or-lists-wrong-keys.md)). [Fixed since](bugs/scan-with-old-map-omits-keys.md) |
 | chronyd trusts a server with a `local stratum` below 10 | Two chronyd processes, with strata 8 and 10 | **Confirmed:** 8 gives a bound of 0.09 ms, and 10 gives none. It is an ordinary wrong source. With the node's clock then 80 ms slow, its bound became 120 ms, and 0 of 100 reads were stale |
 | A resumed `restore --dry-run` differs from the real run | TLS, a restricted user and 1,000 expiring keys: with a clock source, without one, and (on a later build) with a clock 3 s fast | The same 1,131 to 1,181 keys were skipped. A unit test found [a difference for expired records](bugs/restore-skips-expired-keys.md), now fixed. The dry run lists as `replace` the 20 keys that the user may not write, which the real run rejects with status 1 |
 | `restore --overwrite` creates keys that expired after its start | 11 runs with 3,000 deadlines 2 ms apart | None. It [skipped 150 to 450 that had expired before it](bugs/restore-skips-expired-keys.md), now fixed |

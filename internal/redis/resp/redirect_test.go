@@ -247,3 +247,17 @@ func TestBusyConnectionIsServedAfterUnconfirmedRedirection(t *testing.T) {
 	client.sendCommands("GET foo")
 	client.expectReplies("-MOVED...", "nil")
 }
+
+// The nodes get the same bytes if one client sent "old map" first, and the network delayed it. See Slot maps in docs/guarantees.md.
+func TestNodeAcceptsWriteOfOldSlotMapAfterWriteAtNewNode(t *testing.T) {
+	site := startSite(t, Options{})
+	oldConnection := site.dialClusterPort(t, 0)
+	site.claimRanges(nodeIDs{2})
+	newConnection := site.dialClusterPort(t, 1)
+	newConnection.runScript("SET card new-map => +OK")
+	if reply := oldConnection.runCommand("SET card old-map"); reply != "+OK" {
+		require.Regexp(t, "^-MOVED", reply)
+		newConnection.runScript("SET card old-map => +OK") // The library's resend.
+	}
+	newConnection.runScript("GET card => old-map")
+}
