@@ -17,6 +17,21 @@ A confirmation never lapses, so a partitioned node can miss a change. Two more c
 
 **A client or proxy** cannot know that its keyspaces are current, so its confirmation does lapse, after four probe intervals. `Router.CheckTarget` precedes every attempt. A home site that the operator has named needs no confirmation, because nothing crosses a border, and because its node's `CLUSTERDOWN` is the best answer in an outage.
 
+## Measurement
+
+Eight nodes ran a keyspace at four of seven sites for 100 s, with `SET`, `GET` and `SCAN` at each of its nodes and at a proxy. Its nodes restarted at random with their own, empty and restored disks,
+its voters moved, and the proxy restarted while its node was down. Every `cluster.toml` predated the keyspace. Each row is one run.
+
+| Build | Packets with its keys at the other sites | Scans that completed without its keys |
+|---|---|---|
+| `ef148fdb` | 27 | 2 of 6,168 |
+| This design | 0 | 0 of 6,001 |
+| The same, with three nodes of `ef148fdb` that did not restart | 0 | 0 of 5,049 |
+
+The other sites' files and logs had no key in any run. Afterwards the region was cut off, and served after a restart of each upgraded node.
+
+The first version accepted only an answer of the last second. The simulator showed that a node with round trips above a second was then never confirmed. Any answer since the start now counts.
+
 ## Options that were not taken
 
 None of these was built or measured.
