@@ -171,17 +171,17 @@ func formatClockBound(milliseconds float64) string {
 }
 
 func formatNodes(nodes []admin.NodeReport) string {
-	rows := [][]any{{"NODE", "LEASED", "LEADS", "CLOCK BOUND", "LOCAL READS", "WRITES", "CPU", "MEMORY", "VERSION"}}
+	rows := [][]any{{"NODE", "LEASED", "LEADS", "CLOCK BOUND", "LOCAL READS", "WRITES", "CPU", "MEMORY", "VERSION", "PAUSE DETECTION"}}
 	for _, node := range nodes {
 		state := node.Status
 		if state == nil {
-			rows = append(rows, []any{node.Name, "-", "-", "-", "-", "-", "-", "-", "-"})
+			rows = append(rows, []any{node.Name, "-", "-", "-", "-", "-", "-", "-", "-", "-"})
 			continue
 		}
 		rows = append(rows, []any{
 			node.Name, formatRatio(state.LeasedRangeCount, state.RangeCount), state.LeaderRangeCount, formatClockBound(state.ClockBoundMs),
 			state.LocalReadCount, state.WriteCount, fmt.Sprintf("%.1f s", state.CPUSeconds),
-			fmt.Sprintf("%d MiB", state.ResidentBytes>>20), state.Version,
+			fmt.Sprintf("%d MiB", state.ResidentBytes>>20), state.Version, cmp.Or(state.PauseDetection, "-"),
 		})
 	}
 	return formatTable(rows)

@@ -36,11 +36,7 @@ func restartSite(t *testing.T, executable string, target endpoint) {
 	hasCompleteMap := func(address string) bool {
 		node := redis.NewClient(&redis.Options{Addr: address, Username: target.Username, Password: target.Password, TLSConfig: target.tlsConfig})
 		defer node.Close()
-		addresses := map[string]bool{}
-		for _, interval := range node.ClusterSlots(t.Context()).Val() {
-			addresses[interval.Nodes[0].Addr] = true
-		}
-		return len(addresses) == len(target.Addresses) && node.DBSize(t.Context()).Val() == scannedKeyCount
+		return len(node.ClusterShards(t.Context()).Val()) == len(target.Addresses) && node.DBSize(t.Context()).Val() == scannedKeyCount
 	}
 	for index := range target.Addresses {
 		for _, action := range []string{"stop", "start"} {

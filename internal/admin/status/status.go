@@ -38,6 +38,8 @@ type Node struct {
 	// Build has the commit, toolchain and platform of the binary.
 	Build       string `json:"build"`
 	ClockSource string `json:"clock_source"`
+	// PauseDetection is a clock.PauseDetection, or empty from a release that does not report it.
+	PauseDetection string `json:"pause_detection"`
 	// DiskProbeMs is the shorter of the last two probes of the disk, or the age of one that is stalled.
 	DiskProbeMs        float64   `json:"disk_probe_ms"`
 	ConnectionProblems []Problem `json:"connection_problems,omitempty"`

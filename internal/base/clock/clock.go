@@ -50,10 +50,11 @@ type Clock struct {
 	anchor    atomic.Pointer[anchor]
 	stepCount atomic.Uint64
 
-	disruptionMarker *atomic.Uint64
-	disruptionMargin atomic.Int64
-	hostClock        func() (int64, error)
-	hostFailureLog   sync.Once
+	disruptionMarker    *atomic.Uint64
+	hasDisruptionMarker bool
+	disruptionMargin    atomic.Int64
+	hostClock           func() (int64, error)
+	hostFailureLog      sync.Once
 
 	mutex            sync.Mutex // Serializes refreshes, and guards the fields below.
 	trustedSkew      skewRange  // Without the time in suspend.
@@ -91,7 +92,7 @@ func New(options Options) *Clock {
 
 func newClock(options Options, system systemClocks) *Clock {
 	c := &Clock{system: system, bound: options.Bound, hostClock: options.ReadHostTime, logger: cmp.Or(options.Logger, slog.Default())}
-	c.disruptionMarker = cmp.Or(options.DisruptionMarker, new(atomic.Uint64))
+	c.disruptionMarker, c.hasDisruptionMarker = cmp.Or(options.DisruptionMarker, new(atomic.Uint64)), options.DisruptionMarker != nil
 	c.SetMaxLeaseDuration(0)
 	c.SetOffset(options.Offset)
 	c.initialSuspended = system.readSuspended()

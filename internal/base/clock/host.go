@@ -29,3 +29,26 @@ func (c *Clock) readHostTime() int64 {
 func (a *anchor) hasHostPaused(hostTime, monotonicAge int64) bool {
 	return hostTime != 0 && hostTime-a.hostTime > monotonicAge+monotonicAge/100*slewPercent+minHostLead
 }
+
+// PauseDetection names the pauses of the machine that a Clock notices without a message from another process.
+type PauseDetection string
+
+const (
+	// DetectsNoPause means that only a suspend which the kernel reports is noticed.
+	DetectsNoPause PauseDetection = "none"
+	// DetectsMigrations means that the hypervisor reports live migrations and restores of snapshots.
+	DetectsMigrations PauseDetection = "migrations"
+	// DetectsAllPauses means that the host's clock is readable.
+	DetectsAllPauses PauseDetection = "all"
+)
+
+// GetPauseDetection reads the host's clock, which may have failed since the start.
+func (c *Clock) GetPauseDetection() PauseDetection {
+	switch {
+	case c.readHostTime() != 0:
+		return DetectsAllPauses
+	case c.hasDisruptionMarker:
+		return DetectsMigrations
+	}
+	return DetectsNoPause
+}

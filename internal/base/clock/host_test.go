@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,4 +55,15 @@ func TestOpenHostClockRejectsOtherFiles(t *testing.T) {
 	require.ErrorIs(t, err, fs.ErrNotExist)
 	_, err = OpenHostClock(createMockVMClock(t, "", 0).Name())
 	require.Error(t, err)
+}
+
+func TestPauseDetectionFollowsTheDevices(t *testing.T) {
+	require.Equal(t, DetectsNoPause, newClock(Options{}, newFakeSystem()).GetPauseDetection())
+	var hostError error
+	clock := newClock(Options{
+		DisruptionMarker: new(atomic.Uint64), ReadHostTime: func() (int64, error) { return 1e18, hostError }, Logger: slog.New(slog.DiscardHandler),
+	}, newFakeSystem())
+	require.Equal(t, DetectsAllPauses, clock.GetPauseDetection())
+	hostError = os.ErrClosed
+	require.Equal(t, DetectsMigrations, clock.GetPauseDetection())
 }

@@ -69,6 +69,7 @@ func TestPackagedRelease(t *testing.T) {
 		ip address add 192.0.2.1/24 dev bridge0`)
 	for name, runTest := range map[string]func(*testing.T){
 		"image": e.testImage, "inventory": e.testInventory, "install": e.testInstall, "upgrade": e.testUpgrade, "failed upgrade": e.testFailedUpgrade,
+		"host clock": e.testHostClock,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
