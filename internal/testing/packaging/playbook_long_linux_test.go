@@ -181,7 +181,7 @@ func (e environment) testUpgrade(t *testing.T) {
 	require.Equal(t, "8", runScript(t, d.directory, "release/leasekv config get cluster_version"))
 
 	require.True(t, d.requirePlaybookSuccess(t, "upgrade.yml", "--limit", "paris-0", "--extra-vars", "leasekv_restart=true leasekv_finish=true"))
-	require.Equal(t, "9", runScript(t, d.directory, "release/leasekv config get cluster_version"))
+	require.Equal(t, "10", runScript(t, d.directory, "release/leasekv config get cluster_version"))
 	restartTime := d.hosts["paris-0"].getStartTime(t)
 	require.Greater(t, restartTime, startTimes["paris-0"])
 	startTimes["paris-0"] = restartTime
