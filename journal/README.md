@@ -37,6 +37,9 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [Admission on machines with steal](stolen-cpu.md)
 - [Admission by transit delay](admission.md)
 - [Overload](overload.md)
+- [A write costs the same at any backlog](range-backlog.md)
+- [Deletion that keeps pace with creation](deletion-rate.md)
+- [Budgets for retries and dials](retry-budget.md)
 - [A slow machine must delay no other site](slow-machines.md)
 - [One client's traffic hurts only itself](client-isolation.md)
 - [Running out of capacity](capacity.md)

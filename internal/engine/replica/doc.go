@@ -20,9 +20,9 @@
 //  1. Submit creates an operation (origin_operation.go). It waits for capacity in the window to its leader
 //     (origin_window.go). routeWrite forwards it if this node cannot be its origin (origin_route.go), and otherwise
 //     sendWrite sends a proposal (origin_write.go).
-//  2. The leader admits the proposal and loads the records of its keys. processProposals evaluates the command
-//     (leader_proposal.go), chooses the time at which it becomes visible (leader_schedule.go), and appends the new
-//     values and the reply as one entry.
+//  2. The leader admits the proposal and loads the records of its keys (leader_records.go). processProposals evaluates
+//     the command (leader_proposal.go), chooses the time at which it becomes visible (leader_schedule.go), and
+//     appends the new values and the reply as one entry.
 //  3. Each voter that receives the entry (raft_voter.go) announces its keys to the holders as an intent
 //     (lease_cover.go), makes it durable (log_writer.go), and reports that to the other voters. advanceCommit commits
 //     it once a majority has done so (lease_release.go).

@@ -24,7 +24,7 @@ const (
 type deletionPacer struct {
 	// created has the expiring keys that were written since sampledAt, and creationRate those of an earlier second.
 	created, creationRate expiryscan.Volume
-	sampledAt             clock.Instant
+	sampledAt, scannedAt  clock.Instant
 	pendingKeyCount       int
 	// failedKeyCount keys may be deleted beyond the rate, because an overload has refused as many.
 	failedKeyCount int
@@ -44,12 +44,15 @@ func (d *deletionPacer) setLimits(scan *expiryscan.Scan) {
 		d.creationRate = expiryscan.Volume{KeyCount: getRate(d.created.KeyCount), ValueBytes: getRate(d.created.ValueBytes)}
 		d.created, d.sampledAt = expiryscan.Volume{}, scan.StartedAt
 	}
-	// A deletion ends within clientTimeout. Scans follow each other within about a tenth of a second while keys remain.
-	timeoutSeconds := int(clientTimeout/time.Second) + 1
+	// A late scan makes up for its delay, as on a busy node.
+	interval := min(max(scan.StartedAt.Sub(d.scannedAt), time.Second/10), time.Second)
+	extraKeyCount := int(float64(d.creationRate.KeyCount) * interval.Seconds())
+	d.scannedAt = scan.StartedAt
+	timeoutSeconds := int(clientTimeout/time.Second) + 1 // Of a deletion.
 	freeKeyCount := basePendingKeyCount + timeoutSeconds*d.creationRate.KeyCount - d.pendingKeyCount
 	d.failedKeyCount = min(d.failedKeyCount, d.creationRate.KeyCount)
 	if freeKeyCount > 0 {
-		scan.Extra = expiryscan.Volume{KeyCount: min(d.creationRate.KeyCount/10+d.failedKeyCount, freeKeyCount), ValueBytes: timeoutSeconds * d.creationRate.ValueBytes}
+		scan.Extra = expiryscan.Volume{KeyCount: min(extraKeyCount+d.failedKeyCount, freeKeyCount), ValueBytes: timeoutSeconds * d.creationRate.ValueBytes}
 		scan.MaxKeyCount = scanKeyCount + scan.Extra.KeyCount
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/core/consensus"
+	"github.com/leasekv/leasekv/internal/engine/expiryscan"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/redis/command"
 )
@@ -52,4 +53,12 @@ func TestLastingOverloadDelaysDeletionsInsteadOfStoppingThem(t *testing.T) {
 	c.runFor(clientTimeout)
 	require.True(t, r.admitDeletions(r.getCurrentArrival().Time))
 	require.Zero(t, r.expiry.scanProgress.DeletionLag)
+}
+
+func TestLateScanMayDeleteWhatWasCreatedMeanwhile(t *testing.T) {
+	const rate = 50000
+	pacer := deletionPacer{creationRate: expiryscan.Volume{KeyCount: rate}}
+	scan := &expiryscan.Scan{StartedAt: pacer.scannedAt.Add(time.Second / 2)}
+	pacer.setLimits(scan)
+	require.GreaterOrEqual(t, scan.Extra.KeyCount, rate/2)
 }
