@@ -29,11 +29,17 @@ The server resubmits a refused bulk write. If a later write of its slot has succ
 | Whoever refuses a write also refuses the later ones of its sequence | Chosen, on top of the first option |
 
 The last option needs no proof. The connection alone keeps the order: it waits until all started writes of the slot are answered, and repeats only those that no later one has overtaken.
-The refusal of successors only makes the error rare. So a node keeps its refusals in memory for some seconds, and a new leader knows none.
+The refusal of successors only makes the error rare. So a node keeps its refusals in memory for some seconds.
+
+The first version missed two refusals. 32 connections in bulk mode overloaded four nodes on four shared CPUs, and 99 of 32,000 writes got errors, against none at ef148fdb, which reordered 42 hash tags instead.
+By reading, a leader dropped an accepted proposal that had waited too long, and ignored its further copies. An origin that had resent it learned of that from a later write's entry, or never if its connection waited for the sequence to end.
+The leader now also appends a refusal. And a new leader knew nothing of its predecessor's refusals, so the origin now reports them in the copies that it resends.
+Before these changes, 2 of 5 such loads had errors. With a logged refusal only for proposals that had timed out, 1 of 6 had. With one for every refused proposal of a sequence, none of 10 had.
 
 `OOM` does not interrupt a sequence, or a full cluster would answer one batch of a hash tag for each write latency. A batch that gets `OOM` while a later one of its slot succeeds is therefore not split, and all its commands get `OOM`.
 
 A rejected transaction was split by shared keys, which also reordered its commands. It is now split into single commands, or into halves if two share a key.
 That doubles the round trips of the known issue `bulk-repeated-key-hides-oom`.
 
-**Cost.** About 14 bytes in the proposal of a bulk write, and a map lookup at each hop. The throughput of a load was not measured again.
+**Cost.** About 15 bytes in the proposal of a bulk write, and a map lookup at each hop. A refusal of a bulk write that has waited at the leader is also a log entry.
+On a busy machine, 30,000 writes of 2 KB to one hash tag took 2.6 to 3.4 s in 6 of 11 runs and up to 12.7 s in the others, against 2.7 s in one run of ef148fdb. That does not resolve a difference.

@@ -76,23 +76,26 @@ type Submission struct {
 	SequenceID, SequenceIndex uint64
 	// FollowsLowerPriorities keeps a Forward behind all earlier ones of its slot, and not only those of its priority or a higher one.
 	FollowsLowerPriorities bool
+	// IsPredecessorRefused is set if the sender knows that an earlier write of the sequence was refused.
+	IsPredecessorRefused bool
 }
 
-const maxSubmissionSize = 2 + 3*binary.MaxVarintLen64
+const maxSubmissionSize = 3 + 3*binary.MaxVarintLen64
 
 // appendTo omits the zero value. Any other begins with a true flag.
 func (m Submission) appendTo(buffer []byte) []byte {
 	if m == (Submission{}) {
 		return buffer
 	}
-	return wire.AppendUvarints(buffer, wire.EncodeBool(true), field.EncodeDuration(m.WaitTime), m.SequenceID, m.SequenceIndex, wire.EncodeBool(m.FollowsLowerPriorities))
+	return wire.AppendUvarints(buffer, wire.EncodeBool(true), field.EncodeDuration(m.WaitTime), m.SequenceID, m.SequenceIndex,
+		wire.EncodeBool(m.FollowsLowerPriorities), wire.EncodeBool(m.IsPredecessorRefused))
 }
 
 func readSubmission(r *wire.Reader) Submission {
 	if !r.HasMore() || !r.ReadBool() {
 		return Submission{}
 	}
-	return Submission{field.ReadDuration(r), r.ReadUvarint(), r.ReadUvarint(), r.ReadBool()}
+	return Submission{field.ReadDuration(r), r.ReadUvarint(), r.ReadUvarint(), r.ReadBool(), r.ReadBool()}
 }
 
 // Proposal is a client write on its way from its origin into the log (rule R5).

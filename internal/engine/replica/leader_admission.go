@@ -87,6 +87,11 @@ func (w *waitingWrites) findFirst(origin rangelog.ProcessID) *proposal {
 // admitAfterPredecessors admits p. No earlier proposal of its origin can follow it in the log (rule R5), so each of those that
 // waits is admitted first, or refused if its slot has had more than its share.
 func (v *voter) admitAfterPredecessors(p *proposal) {
+	v.resolvePredecessors(p)
+	v.admitProposal(p)
+}
+
+func (v *voter) resolvePredecessors(p *proposal) {
 	e, waiting := v.replica.engine, &v.leader.waiting
 	for earlier := waiting.findFirst(p.Origin); earlier != nil && earlier != p; earlier = waiting.findFirst(p.Origin) {
 		if earlier.IsResent || e.leadership.admission.CanAdmitEarly(e.clock.now, earlier.ticket) {
@@ -95,7 +100,6 @@ func (v *voter) admitAfterPredecessors(p *proposal) {
 			v.refuseWaitingProposal(earlier)
 		}
 	}
-	v.admitProposal(p)
 }
 
 func (v *voter) admitProposal(p *proposal) {
@@ -103,8 +107,7 @@ func (v *voter) admitProposal(p *proposal) {
 	if p.ticket.IsWaiting() {
 		e.leadership.admission.Queue.ServeTicket(p.ticket)
 		if e.hasDeadlinePassed(p.acceptDeadline) { // Its client may have had UNCERTAIN, and a later write may have passed it (rule R5).
-			v.refuseWaitingProposal(p)
-			e.releaseProposal(p)
+			v.discardWaitingProposal(p)
 			return
 		}
 	}
@@ -119,10 +122,13 @@ func (v *voter) admitProposal(p *proposal) {
 
 // refuseWaitingProposal keeps a proposal that was resent, since another copy of it may be in the log.
 func (v *voter) refuseWaitingProposal(p *proposal) {
-	if !p.IsResent {
-		v.replica.sendRefusal(p)
-		v.replica.engine.releaseProposal(p)
+	if p.IsResent {
+		return
 	}
+	if p.request.Position.ID != 0 { // Its refusal is an entry, which must keep the order of its origin.
+		v.resolvePredecessors(p)
+	}
+	v.discardWaitingProposal(p)
 }
 
 func (e *Engine) admitDueWrites() {
@@ -142,7 +148,7 @@ func (v *voter) expireWaitingProposals() (hasWaiting bool) {
 		if e.clock.now.Sub(first.Write.proposal.receivedAt) <= writeTimeout {
 			return true
 		}
-		e.releaseProposal(first.Write.proposal)
+		v.discardWaitingProposal(first.Write.proposal)
 	}
 	v.leader.waiting = waitingWrites{}
 	return false

@@ -184,7 +184,7 @@ func (e *Engine) decodeRequest(d *message.Decoder, payload []byte, priority uint
 		d.RejectRecord()
 	} else {
 		decodePriority(priority, request)
-		request.Position = command.SequencePosition{ID: submission.SequenceID, Index: submission.SequenceIndex}
+		e.decodePosition(request, submission)
 		request.Scripts = &e.scripts.cache
 	}
 	return request

@@ -260,7 +260,6 @@ func (v *voter) runTick() (isActive bool) {
 	if !v.resumeAppends() {
 		return true
 	}
-	e := v.replica.engine
 	if v.isRaftDirty {
 		v.processReady()
 	}
@@ -272,7 +271,7 @@ func (v *voter) runTick() (isActive bool) {
 		v.requestStep() // The committed log was stopped.
 		isActive = true
 	}
-	v.dropProposals(func(p *proposal) bool { return e.clock.now.Sub(p.receivedAt) > writeTimeout })
+	v.expireProposals()
 	if len(v.proposals) > 0 {
 		v.probeDiskIfLoadIsSlow(v.proposals[0])
 		v.requestStep()

@@ -125,7 +125,7 @@ func (v *voter) proposeRecordRemoval(keys [][]byte, stored indexMark) (isDone bo
 	}
 	// A pause of this node may have delayed an accepted attempt beyond recordRetention.
 	v.expireWaitingProposals()
-	v.dropProposals(func(p *proposal) bool { return e.clock.now.Sub(p.receivedAt) > writeTimeout })
+	v.expireProposals()
 	data := rangelog.EncodeRecordRemoval(keys)
 	if byteCount := int64(len(data)); !e.isSpaceAmple() && (v.chargeVoters(new(proposal), byteCount, true).Node != 0 || !e.reserveLogSpace(byteCount)) {
 		return false

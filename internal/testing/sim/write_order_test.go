@@ -146,6 +146,31 @@ var writeOrderScenarios = []scenario{
 		_, neighbor := s.getHolderAndNeighbor()
 		s.runSequenceAtFullLeader(neighbor)
 	}},
+	{"new-leader-refuses-rest-of-sequence", 3, 1, nil, func(s *simulation) {
+		s.fillLeader(1500 * time.Millisecond)
+		first := s.submitIncrement(4, command.BulkPriority, 1)
+		s.runFor(700 * time.Millisecond)
+		second := s.submitIncrement(4, command.BulkPriority, 2)
+		s.runUntil(func() bool { return *first != "" })
+		s.crashNode(s.getNode(1))
+		s.requireSequenceRefusal(first, second)
+	}},
+	{"resent-write-of-sequence-learns-of-its-refusal", 3, 1, nil, func(s *simulation) {
+		// The refusal reaches the origin after it has resent the write, and no later request follows.
+		s.fillLeader(1500 * time.Millisecond)
+		s.stallMessages(2500*time.Millisecond, nodeIDs{1}, nodeIDs{4}, transport.RequestChannel)
+		reply := s.submitIncrement(4, command.BulkPriority, 1)
+		if s.runFor(answerTimeout); !strings.HasPrefix(*reply, "-TRYAGAIN") {
+			s.failf("availability", "the reply to the refused write is %q, expected TRYAGAIN", *reply)
+		}
+	}},
+	{"expired-proposal-of-sequence-is-refused", 3, 1, nil, func(s *simulation) {
+		// The first write is accepted, and waits for its record until the leader gives it up. The second would then follow at once.
+		s.stallRecordLoads(s.now + 3500*time.Millisecond)
+		first := s.submitIncrement(4, command.BulkPriority, 1)
+		s.runFor(time.Second)
+		s.requireSequenceRefusal(first, s.submitIncrement(4, command.BulkPriority, 2))
+	}},
 	{"busy-range-leaves-refusing-voter", 3, 1, func(chosen *settings) {
 		chosen.minLatency, chosen.maxLatency = 20*time.Millisecond, 50*time.Millisecond
 		chosen.getLatency = func(from, to int) time.Duration {
@@ -207,15 +232,20 @@ func (s *simulation) submitIncrement(origin topology.NodeID, priority command.Pr
 	return s.submitRequest(origin, request, priority)
 }
 
-// runSequenceAtFullLeader makes two writes of one sequence wait at the leader. Only the first waits long enough to be refused for that.
-func (s *simulation) runSequenceAtFullLeader(origin topology.NodeID) {
-	s.stallMessages(1500*time.Millisecond, nodeIDs{1}, allNodes, transport.RaftChannel)
+// fillLeader makes writes wait for admission at node 1 for duration.
+func (s *simulation) fillLeader(duration time.Duration) {
+	s.stallMessages(duration, nodeIDs{1}, allNodes, transport.RaftChannel)
 	for _, filler := range (nodeIDs{1, 2, 3}) {
 		for range 12 {
 			s.submitRequest(filler, s.parseSlotCommand("SET", make([]byte, 64<<10)), command.PipelinedPriority)
 		}
 	}
 	s.runFor(s.maxLatency + 50*time.Millisecond)
+}
+
+// runSequenceAtFullLeader makes two writes of one sequence wait at the leader. Only the first waits long enough to be refused for that.
+func (s *simulation) runSequenceAtFullLeader(origin topology.NodeID) {
+	s.fillLeader(1500 * time.Millisecond)
 	first := s.submitIncrement(origin, command.BulkPriority, 1)
 	s.runFor(700 * time.Millisecond)
 	s.requireSequenceRefusal(first, s.submitIncrement(origin, command.BulkPriority, 2))
