@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/leasekv/leasekv/internal/base/keyvalue"
 	"github.com/leasekv/leasekv/internal/core/lease"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/message"
@@ -32,7 +33,7 @@ func (r *replica) loadVisibleRecords(keys [][]byte, maxSize int, shouldAwaitRepa
 				return nil, nil, true
 			}
 			records[index] = command.UnloadedRecord
-			if size <= command.MaxReplySize {
+			if size <= command.MaxReplySize || keyvalue.IsDeduplicationKey(keys[index]) {
 				isLoaded = r.loadRecords(storage.Store.TryGet, v, v.VisibleIndex, keys[index:index+1], hashes[index:], records[index:], new([]byte), shouldAwaitRepair)
 				size += len(records[index].Value)
 			}

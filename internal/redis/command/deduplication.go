@@ -44,9 +44,9 @@ func readCall(reader *wire.Reader) *Call {
 	return call
 }
 
-// attachCall gives a decoded transaction its record, unless it cannot write.
+// attachCall gives a decoded transaction its record, unless it has no write command, as with a user who may only read.
 func (r *Request) attachCall(call *Call) {
-	if r.NeedsVersion10 = true; !r.IsReadOnly {
+	if r.NeedsVersion10 = true; slices.ContainsFunc(r.operations, func(o operation) bool { return o.spec.Flags&FlagWrite != 0 }) {
 		r.call, r.storedKeys = call, append(slices.Clip(r.Keys), call.RecordKey)
 		r.hasIndependentKeys = call.IsPipeline && len(r.watches) == 0 &&
 			!slices.ContainsFunc(r.operations, func(o operation) bool { return len(o.keyIndexes) > 1 })
@@ -75,6 +75,9 @@ func (r *Request) buildRecordHeader() []byte {
 
 // findRecordedReply returns nil if the call may run, given the record of its session.
 func (r *Request) findRecordedReply(record *storage.Record) []byte {
+	if len(record.Value) > MaxValueSize { // UnloadedRecord.
+		return AppendError(nil, errValuesTooLarge)
+	}
 	if sequence, _ := binary.Uvarint(record.Value); !record.Exists || sequence < r.call.Sequence {
 		return nil
 	}

@@ -59,6 +59,22 @@ func TestRecordOfLargeReplyStopsResend(t *testing.T) {
 	require.Equal(t, "new", string(store["a"].Value))
 }
 
+func TestResendNeverRunsBesideValuesThatExceedTheLimit(t *testing.T) {
+	request := parseCallLines(t, newTestCall("", 1, 1), "INCR a")
+	first := request.Evaluate(make([]storage.Record, 2), testTime)
+	counter, record := first.Writes[0].Record, first.Writes[1].Record
+	require.Equal(t, Outcome{Reply: AppendError(nil, errValuesTooLarge)}, request.Evaluate([]storage.Record{counter, UnloadedRecord}, testTime))
+	require.Equal(t, Outcome{Reply: first.Reply}, request.Evaluate([]storage.Record{UnloadedRecord, record}, testTime))
+}
+
+func TestWatchedReadStoresNoRecord(t *testing.T) {
+	request, err := ParseCall(2, newTestCall("", 1, 1), []Watch{{Key: []byte("a")}}, [][][]byte{splitArguments("GET a")})
+	require.NoError(t, err)
+	store := testStore{}
+	require.Equal(t, "*1 $-1", store.execute(t, request, testTime))
+	require.Empty(t, store)
+}
+
 func TestRecordIsNeitherKeyNorGrowth(t *testing.T) {
 	call := newTestCall("", 1, 1)
 	request := parseCallLines(t, call, "DEL a")

@@ -112,13 +112,13 @@ func (r *Request) EvaluateLongRead(records []storage.Record, now clock.Interval)
 func (e *evaluation) evaluateRequest(r *Request, records []storage.Record) Outcome {
 	e.request, e.protocol, e.states = r, r.protocol, make([]keyState, len(r.Keys))
 	if !r.IsBlind {
-		if GetValueSize(records[:len(r.Keys)]) > MaxReplySize {
-			return Outcome{Reply: AppendError(nil, errValuesTooLarge)}
-		}
 		if r.call != nil {
 			if reply := r.findRecordedReply(&records[len(r.Keys)]); reply != nil {
 				return Outcome{Reply: reply}
 			}
+		}
+		if GetValueSize(records[:len(r.Keys)]) > MaxReplySize {
+			return Outcome{Reply: AppendError(nil, errValuesTooLarge)}
 		}
 		for keyIndex := range e.states {
 			e.states[keyIndex].Record = records[keyIndex]
