@@ -188,6 +188,8 @@ func (w *writeCall) changeDeduplication(refusal []byte) (isChanged bool) {
 		c.recordSupport.isAbsent.Store(true)
 		w.isRecordRefused = true
 		w.chooseDeduplication()
+	case string(refusal) == protocol.ReplyNoSpaceForRecord && !c.requiresOnce.Load():
+		w.releaseSession()
 	case string(refusal) == protocol.ReplySessionReused:
 		w.session = newSession().startCall()
 	default:

@@ -109,6 +109,7 @@ func TestRefusalChangesDeduplicationOnlyBeforeAnAttemptMayHaveRun(t *testing.T) 
 		"cluster version 9":    {false, protocol.ReplyNeedsVersion10, "^ONCE "},
 		"other keyspace":       {false, fmt.Sprintf(protocol.OtherKeyspaceFormat, 3), "CLIENT CALL .* 3\n"},
 		"cloned process":       {false, protocol.ReplySessionReused, "CLIENT CALL "},
+		"full index":           {false, protocol.ReplyNoSpaceForRecord, "^DEL "},
 		"full disk":            {true, "-OOM deletes are accepted\r\n", "^DEL "},
 		"ID key in a keyspace": {true, "-CROSSSLOT keys of two keyspaces\r\n", "^DEL "},
 	} {

@@ -10,6 +10,7 @@ import (
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/capacity"
 )
@@ -133,15 +134,22 @@ func (v *voter) limitGrowth(request *command.Request, records []storage.Record, 
 	if s == nil || isMembershipWrite(request) {
 		return
 	}
-	maxGrowthBytes := maxValueGrowthBytes
+	maxGrowthBytes, isIndexShortage, countsNewRecord := maxValueGrowthBytes, s.capacity.exhaustedResource == capacity.IndexMemory, false
 	if v.replica.areVotersNearPause() {
+		countsNewRecord = isIndexShortage && request.CreatesRecord(records, *outcome)
 		request, maxGrowthBytes = &command.Request{Keys: request.Keys}, 0 // Without its operations, the id-keys of ONCE count too.
 	}
 	keyCount, valueBytes := request.GetGrowth(records, *outcome)
-	if keyCount <= 0 && (valueBytes <= maxGrowthBytes || s.capacity.exhaustedResource == capacity.IndexMemory) {
+	var refusal []byte
+	switch {
+	case keyCount > 0 || valueBytes > maxGrowthBytes && !isIndexShortage:
+		refusal = command.EncodeOutOfCapacity(fmt.Sprintf(
+			"the command would add data, but node %s is out of %v; deletes and overwrites are accepted", e.getNodeName(s.peer.id), s.capacity.exhaustedResource))
+	case keyCount == 0 && countsNewRecord: // A paused store could not apply the removal of the records.
+		refusal = []byte(protocol.ReplyNoSpaceForRecord)
+	default:
 		return
 	}
 	e.counters.GrowthRefusalCount++
-	reason := fmt.Sprintf("the command would add data, but node %s is out of %v; deletes and overwrites are accepted", e.getNodeName(s.peer.id), s.capacity.exhaustedResource)
-	*outcome, *when = command.Outcome{Reply: command.EncodeOutOfCapacity(reason)}, rangelog.Schedule{}
+	*outcome, *when = command.Outcome{Reply: refusal}, rangelog.Schedule{}
 }

@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/base/keyvalue"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/storage/capacity"
 )
 
@@ -39,9 +41,13 @@ func TestGrowthIsRefusedWhileHoldersAreExhausted(t *testing.T) {
 			c.runStep()
 		}
 	}
+	var call *command.Call
 	requireReply := func(text, expectedPrefix string) {
 		t.Helper()
 		request, err := command.Parse(2, bytes.Fields([]byte(text)))
+		if call != nil {
+			request, err = command.ParseCall(2, call, nil, [][][]byte{bytes.Fields([]byte(text))})
+		}
 		require.NoError(t, err)
 		var actual string
 		c.nodes[testVoterCount].engine.Submit(request, func(reply []byte, _ bool) { actual = string(request.ConvertReply(reply)) })
@@ -80,4 +86,20 @@ func TestGrowthIsRefusedWhileHoldersAreExhausted(t *testing.T) {
 
 	setExhausted(capacity.None)
 	requireReply("SET {a}new 1", "+OK")
+
+	requireCallReply := func(sessionID string, sequence uint64, text, expectedPrefix string) {
+		t.Helper()
+		call = &command.Call{RecordKey: keyvalue.NewDeduplicationKey("", []byte(sessionID)), Sequence: sequence}
+		requireReply(text, expectedPrefix)
+	}
+	setExhausted(capacity.IndexMemory, 1, 2)
+	requireCallReply("a", 1, "INCR {a}new", "*1\r\n:2")
+	setExhausted(capacity.Disk|capacity.NearPauseFlag, 1, 2)
+	requireCallReply("b", 1, "DEL {a}absent", "*1\r\n:0")
+	setExhausted(capacity.IndexMemory|capacity.NearPauseFlag, 1, 2)
+	requireCallReply("c", 1, "INCR {a}new", protocol.ReplyNoSpaceForRecord)
+	requireCallReply("c", 2, "INCR {a}absent", "-OOM the command would add data")
+	requireCallReply("a", 1, "INCR {a}new", "*1\r\n:2")
+	requireCallReply("a", 2, "INCR {a}new", "*1\r\n:3")
+	requireCallReply("c", 3, "DEL {a}new", "*1\r\n:1")
 }

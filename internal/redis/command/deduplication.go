@@ -69,6 +69,12 @@ func (r *Request) CheckCallKeyspace(keyspace topology.KeyspaceID) (refusal []byt
 	return fmt.Appendf(nil, protocol.OtherKeyspaceFormat, keyspace)
 }
 
+// CreatesRecord reports whether outcome, which was evaluated on records, writes a deduplication record that did not exist.
+func (r *Request) CreatesRecord(records []storage.Record, outcome Outcome) bool {
+	return r.call != nil && !records[len(r.Keys)].Exists &&
+		len(outcome.Writes) > 0 && bytes.Equal(outcome.Writes[len(outcome.Writes)-1].Key, r.call.RecordKey)
+}
+
 func (r *Request) buildRecordHeader() []byte {
 	return wire.AppendUvarints(nil, r.call.Sequence, r.call.Nonce, uint64(r.protocol))
 }

@@ -19,6 +19,8 @@ const (
 	ReplySessionReused = "-ERR the session of CLIENT CALL has recorded another call with the same or a higher sequence\r\n"
 	// ReplyNeedsVersion10 refuses a call in a cluster of an earlier version.
 	ReplyNeedsVersion10 = "-ERR the command needs cluster version 10; run leasekv upgrade finish\r\n"
+	// ReplyNoSpaceForRecord refuses a call that would succeed without the new record of its session.
+	ReplyNoSpaceForRecord = "-OOM the voters have no index memory for another deduplication record\r\n"
 	// OtherKeyspaceFormat is that of the refusal of a call that names another keyspace than its keys have.
 	OtherKeyspaceFormat = "-ERR the keys of CLIENT CALL are in keyspace %d\r\n"
 )
