@@ -44,7 +44,9 @@ type writeCall struct {
 	commands  []Command
 	startedAt time.Time
 	form      writeForm
-	// These fields change only while no attempt may have run. A call has a session, ID keys, or neither.
+	// These fields change only while no attempt may have run. A call has a record, ID keys, or neither.
+	usesRecord bool
+	// session is nil until an attempt is sent, so the calls that wait in this client add no records.
 	session  *session
 	keyspace topology.KeyspaceID // That of the session's record.
 	// idKeys is nil, or has the ID key that the client has chosen for each command, or "".
@@ -76,7 +78,7 @@ func (c *Client) runWrite(ctx context.Context, commands []Command, form writeFor
 	}
 	call.keyspace, call.IsUrgent = call.Slot.GetKeyspace(), c.isUrgentWrite(commands)
 	call.chooseDeduplication()
-	defer call.releaseSession()
+	defer call.dropRecord()
 	c.writer.StartWrite(&call.Write)
 	var err error
 	select {
@@ -92,7 +94,7 @@ func (c *Client) runWrite(ctx context.Context, commands []Command, form writeFor
 	if err := reply.Decode(call.reply); err != nil {
 		return Result{}, fmt.Errorf("%w: %w", ErrUncertain, err)
 	}
-	if call.session != nil && form == singleCommand && len(reply.Elements) == 1 {
+	if call.usesRecord && form == singleCommand && len(reply.Elements) == 1 {
 		reply = reply.Elements[0]
 	}
 	result := convertReply(&reply)
@@ -111,19 +113,19 @@ func (w *writeCall) chooseDeduplication() {
 	c := w.client
 	isRequired := c.resendsAllWrites && w.Reservation == nil || c.requiresOnce.Load()
 	isUseful := w.Reservation == nil && slices.ContainsFunc(w.commands, func(command Command) bool { return command.kind == kindWrite || command.idKey != "" })
-	switch w.releaseSession(); {
+	switch w.dropRecord(); {
 	case !isRequired && !isUseful || !slices.ContainsFunc(w.commands, Command.isWrite):
 	case w.isRecordRefused || !c.recordSupport.canUseRecords():
 		if !w.areIDKeysRefused && (c.requiresOnce.Load() || canResendWithIDKeys(w.commands)) {
 			w.idKeys = createIDKeys(w.commands)
 		}
 	case w.form != singleCommand || isOneSlot(w.commands[0].keys):
-		w.session, w.idKeys = c.sessions.acquireSession(w.Slot).startCall(), nil
+		w.usesRecord, w.idKeys = true, nil
 	}
 }
 
-func (w *writeCall) releaseSession() {
-	if w.session != nil {
+func (w *writeCall) dropRecord() {
+	if w.usesRecord = false; w.session != nil {
 		w.client.sessions.releaseSession(w.Slot, w.session)
 		w.session = nil
 	}
@@ -132,6 +134,9 @@ func (w *writeCall) releaseSession() {
 // AppendAttempt allows a resend only under a record, or if each command has an ID key that outlasts every attempt.
 func (w *writeCall) AppendAttempt(buffer []byte, _ bool) ([]byte, routing.Encoding) {
 	encoding := routing.Encoding{CommandCount: len(w.commands)}
+	if w.usesRecord && w.session == nil {
+		w.session = w.client.sessions.acquireSession(w.Slot).startCall()
+	}
 	hasMulti := w.form != singleCommand || w.session != nil
 	if hasMulti {
 		buffer, encoding.CommandCount = protocol.AppendCommand(buffer, "MULTI"), encoding.CommandCount+2
@@ -179,7 +184,7 @@ func (w *writeCall) changeDeduplication(refusal []byte) (isChanged bool) {
 	case w.session == nil && w.idKeys == nil && isOnceRequired(refusal):
 		c.requiresOnce.Store(true)
 		w.chooseDeduplication()
-		return w.session != nil || w.idKeys != nil
+		return w.usesRecord || w.idKeys != nil
 	case w.idKeys != nil && mayConcernIDKey(refusal):
 		w.idKeys, w.areIDKeysRefused = nil, true
 	case w.session == nil:
@@ -189,7 +194,7 @@ func (w *writeCall) changeDeduplication(refusal []byte) (isChanged bool) {
 		w.isRecordRefused = true
 		w.chooseDeduplication()
 	case string(refusal) == protocol.ReplyNoSpaceForRecord && !c.requiresOnce.Load():
-		w.releaseSession()
+		w.dropRecord()
 	case string(refusal) == protocol.ReplySessionReused:
 		w.session = newSession().startCall()
 	default:

@@ -185,3 +185,11 @@ func TestLateAttemptStatesTheAgeOfItsCall(t *testing.T) {
 		require.Equal(t, isExpected, bytes.Contains(encoded, []byte("\r\nAGE\r\n")), "age %v", age)
 	}
 }
+
+func TestUnsentCallTakesNoSession(t *testing.T) {
+	n := startFakeNode(t, Options{}, false, nil)
+	n.client.writer.Close()
+	_, err := n.client.Increment(t.Context(), "k", 1)
+	require.ErrorIs(t, err, ErrClosed)
+	require.Empty(t, n.client.sessions.idleByGroup)
+}

@@ -20,7 +20,8 @@ Only the last was built. The others were rejected by reading the code.
 
 ## Design
 
-- The client keeps a stack of idle sessions for each 32 slots. A range thus has about as many records as there were concurrent calls, and a steady load deletes none.
+- The client keeps a stack of idle sessions for each 32 slots. A range thus has about as many records as there were calls in flight, and a steady load deletes none.
+  A call takes its session when it is first sent. At first it took it at its start, so in an overload the records followed the calls that waited in the client.
   The worst case is a client that writes each range less than once in 75 s. Each of its calls then creates a record and a tombstone, as an ID key did.
 - A higher sequence stops the late attempts of all earlier calls. The random nonce keeps two clones of a process from taking each other's replies.
 - `CLIENT CALL` stands inside `MULTI`, because released nodes refuse `CLIENT` there and abort the transaction. As a prefix, like `CLIENT DEADLINE`, its refusal would let the write run without a record.
