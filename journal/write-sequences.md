@@ -34,7 +34,7 @@ The refusal of successors only makes the error rare. So a node keeps its refusal
 The first version missed two refusals. 32 connections in bulk mode overloaded four nodes on four shared CPUs, and 99 of 32,000 writes got errors, against none at ef148fdb, which reordered 42 hash tags instead.
 By reading, a leader dropped an accepted proposal that had waited too long, and ignored its further copies. An origin that had resent it learned of that from a later write's entry, or never if its connection waited for the sequence to end.
 The leader now also appends a refusal. And a new leader knew nothing of its predecessor's refusals, so the origin now reports them in the copies that it resends.
-Before these changes, 2 of 5 such loads had errors. With a logged refusal only for proposals that had timed out, 1 of 6 had. With one for every refused proposal of a sequence, none of 10 had.
+Before these changes, 2 of 5 such loads had errors. With a logged refusal only for proposals that had timed out, 1 of 6 had. With one for every refused proposal of a sequence, 1 of 14 had, for a single write. Its cause was not traced.
 
 `OOM` does not interrupt a sequence, or a full cluster would answer one batch of a hash tag for each write latency. A batch that gets `OOM` while a later one of its slot succeeds is therefore not split, and all its commands get `OOM`.
 
@@ -42,4 +42,5 @@ A rejected transaction was split by shared keys, which also reordered its comman
 That doubles the round trips of the known issue `bulk-repeated-key-hides-oom`.
 
 **Cost.** About 15 bytes in the proposal of a bulk write, and a map lookup at each hop. A refusal of a bulk write that has waited at the leader is also a log entry.
-On a busy machine, 30,000 writes of 2 KB to one hash tag took 2.6 to 3.4 s in 6 of 11 runs and up to 12.7 s in the others, against 2.7 s in one run of ef148fdb. That does not resolve a difference.
+In four alternating runs on a busy machine, the load above took 10.8 to 18.1 s, against 9.8 to 16.7 s at ef148fdb, which reordered 4 to 110 hash tags.
+Then 30,000 writes of 2 KB to one hash tag took 2.8 to 5.7 s, against 7.3 to 9.1 s. Other runs of that load took up to 12.7 s, so the noise exceeds the difference.

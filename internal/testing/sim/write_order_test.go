@@ -139,6 +139,7 @@ var writeOrderScenarios = []scenario{
 	{"origin-refuses-rest-of-sequence", 3, 1, nil, func(s *simulation) {
 		first := s.parseSlotCommand("INCR")
 		first.Position, first.Deadline = command.SequencePosition{ID: 1, Index: 1}, 1
+		s.dropMessages(nodeIDs{4}, allNodes, transport.RequestChannel) // The leader would refuse the second write too.
 		s.requireSequenceRefusal(s.submitRequest(4, first, command.LowPriority), s.submitIncrement(4, command.LowPriority, 2))
 	}},
 	{"leader-refuses-rest-of-sequence", 3, 1, nil, func(s *simulation) { s.runSequenceAtFullLeader(4) }},
