@@ -64,6 +64,8 @@ type server struct {
 	cluster   atomic.Pointer[topology.Cluster]
 	fail      context.CancelCauseFunc
 	processID string
+	// earlierProcessIDs is constant once the log is active.
+	earlierProcessIDs []string
 
 	shards    atomic.Pointer[shardSet]
 	joinMutex sync.Mutex // Guards the replacement of shards and log.
@@ -184,6 +186,9 @@ func (s *server) SaveCluster(cluster *topology.Cluster) {
 	s.transport.SetCluster(cluster)
 	s.work.QueueSync(func() error {
 		s.writeChangeMarker()
+		if cluster.Reservation != nil {
+			s.saveProcessIDs()
+		}
 		return s.directory.SaveConfiguration(cluster.Encode())
 	})
 }

@@ -85,7 +85,7 @@ func (s *server) startShards() (err error) {
 		SiteAsymmetries: settings.Clock.SiteAsymmetries, HasDelayedReads: s.readDelay.hasDelayedReads, UsesRegionalRelays: settings.UsesRegionalRelays,
 		Clock: s.clock, Random: newRandom(), Logger: s.logger, ReportDeniedWrite: s.recordDeniedScriptWrite,
 		Store: limitedStore{s.store, &s.capacity}, Log: s.work.Log, DiskLedger: &s.capacity.ledger,
-		Changes: s.changes.log, IsLogRolledBack: s.log.GetVerdict() > wal.CounterMissing, IsLogCopied: s.log.IsCopy(),
+		Changes: s.changes.log, IsLogRolledBack: s.log.GetVerdict() > wal.CounterMissing, IsLogCopied: s.log.IsCopy(), EarlierProcessIDs: s.earlierProcessIDs,
 	}, s.directory.GetShardCount(), func(options *replica.Options) { s.connectShard(shards, options) })
 	if err := shards.attachEngines(0, err); err != nil {
 		return err

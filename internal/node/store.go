@@ -43,7 +43,7 @@ func (s *server) openStore(ctx context.Context) (func() error, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = s.log.Activate(); err == nil {
+	if err = s.activateLog(); err == nil {
 		err = s.directory.FinishMigration()
 	}
 	if err != nil {

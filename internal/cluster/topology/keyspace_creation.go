@@ -110,6 +110,11 @@ func (c *Cluster) AddKeyspace(keyspace Keyspace, searched *Cluster, founders []s
 	return d.buildCluster()
 }
 
+// HasFounder reports whether Founders has one of processIDs. It is false for GlobalKeyspace.
+func (k *Keyspace) HasFounder(processIDs ...string) bool {
+	return k != nil && slices.ContainsFunc(k.Founders, func(id string) bool { return slices.Contains(processIDs, id) })
+}
+
 func (c *Cluster) checkReservation(earlier *Cluster) error {
 	if c.Reservation == nil || earlier.Reservation == nil || *c.Reservation != *earlier.Reservation {
 		return errors.New("another command has ended the reservation of the prefix")

@@ -62,6 +62,8 @@ type Options struct {
 	IsLogRolledBack bool
 	// IsLogCopied is set if the data directory was copied or restored since those ranges were written.
 	IsLogCopied bool
+	// EarlierProcessIDs has the processes that have used Log under the reservation of a prefix, unless Log was since found empty, rolled back or copied.
+	EarlierProcessIDs []string
 	// HasDelayedReads is as in policy.Feedback, and safe for concurrent use.
 	HasDelayedReads func() bool
 	// ReportDeniedWrite, unless nil, is called when this node appends the entry of a request with Outcome.HasDeniedWrite.
@@ -245,6 +247,7 @@ func (e *Engine) loadRanges(stored storedRanges) error {
 		if log := stored.logs[rangeID]; log != nil {
 			e.getReplica(rangeID).loadVoter(log)
 		}
+		e.loadFounderLog(rangeID)
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/settings"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/core/recovery"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/residency"
 	"github.com/leasekv/leasekv/internal/storage"
@@ -52,11 +53,24 @@ func (s EngineSet) AddKeyspaces(addition KeyspaceAddition, connectShard func(*Op
 		return nil, err
 	}
 	for _, e := range extended[len(s):] {
-		if slices.Contains(addition.Cluster.GetKeyspace(e.GetKeyspace()).Founders, addition.ProcessID) {
+		if addition.Cluster.GetKeyspace(e.GetKeyspace()).HasFounder(addition.ProcessID) {
 			e.Bootstrap(func() {}) // The process is older than the keyspace, so it has forgotten no vote.
 		}
 	}
 	return extended, nil
+}
+
+// loadFounderLog restores the voter of a founder that stopped before it stored the range's initial log. Its disk is then equivalent to one
+// with that log and no vote. It may be a snapshot, so the log is unproven, and rule R6 replaces it by the highest one before it is stored.
+func (e *Engine) loadFounderLog(rangeID topology.RangeID) {
+	if !e.cluster.GetKeyspace(e.GetKeyspace()).HasFounder(e.options.EarlierProcessIDs...) || !slices.Contains(e.cluster.GetVoters(rangeID), e.self.id) {
+		return
+	}
+	r := e.getReplica(rangeID)
+	if hadLog := r.voterMetadata.isLogLost || r.voterMetadata.removedAt.Index != 0; r.voter != nil || hadLog || r.state.Epoch != 0 || r.voterMetadata.minEpoch != 0 {
+		return
+	}
+	r.createInitialVoter(e.cluster.GetVoters(rangeID), recovery.Unproven)
 }
 
 // hasForeignKey reports whether a key belongs to another keyspace or is reserved, which the sender's configuration may not show.

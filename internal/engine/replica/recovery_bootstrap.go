@@ -21,15 +21,20 @@ func (e *Engine) Bootstrap(done func()) {
 		if !slices.Contains(voters, e.self.id) || r.voter != nil && (r.voter.recovery == nil || r.voter.recovery.GetPhase() >= recovery.Decided) {
 			continue
 		}
-		v := r.createVoter(0, recovery.Lost)
-		v.resetLog(initialPosition, voters)
-		if !r.state.IsLoaded && r.follower.install == nil {
-			r.createInitialState(voters)
-		}
-		v.writeRecoveredLog()
+		r.createInitialVoter(voters, recovery.Lost).writeRecoveredLog()
 	}
 	e.queueLogUpdate(nil, done)
 	e.publishChanges()
+}
+
+// createInitialVoter returns a recovering voter with the initial log in memory.
+func (r *replica) createInitialVoter(voters []topology.NodeID, logState recovery.State) *voter {
+	v := r.createVoter(0, logState)
+	v.resetLog(initialPosition, voters)
+	if !r.state.IsLoaded && r.follower.install == nil {
+		r.createInitialState(voters)
+	}
+	return v
 }
 
 func (r *replica) createInitialState(voters []topology.NodeID) {

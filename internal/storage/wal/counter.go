@@ -147,6 +147,7 @@ func (l *Log) checkCounter() error {
 	if evidence.IsNewCopy {
 		verdict = max(verdict, CounterMissing) // The generation of a recovery supersedes the original directory.
 	}
+	l.wasReplaced = verdict > CounterMissing || evidence.MayBeCopy && verdict != Intact
 	l.verdict = max(l.verdict, verdict)
 	l.openVerdict = l.verdict
 	if verdict != Intact {
@@ -155,6 +156,9 @@ func (l *Log) checkCounter() error {
 	}
 	return nil
 }
+
+// WasReplaced reports whether Activate has found the log empty, rolled back or copied. Unlike GetVerdict and IsCopy, it ignores earlier starts.
+func (l *Log) WasReplaced() bool { return l.wasReplaced }
 
 // isCurrentFormat1Counter reports whether stored, which has no boot ID in format 1, matches the log and was written in this boot.
 func (l *Log) isCurrentFormat1Counter(stored counter) bool {

@@ -78,6 +78,7 @@ type Log struct {
 	restoreChecker restorecheck.Checker
 	isCopy         bool
 	openVerdict    Verdict
+	wasReplaced    bool
 	openedRanges   map[topology.RangeID]*storage.RangeLog // Nil once LoadRanges has returned it.
 }
 

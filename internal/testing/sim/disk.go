@@ -25,6 +25,8 @@ type disk struct {
 	isReplacedByScript bool
 	// isCopy is set if the next start finds that the files were copied, which it does not for a snapshot.
 	isCopy bool
+	// processIDs has the processes that have stored or started with the reservation of a prefix.
+	processIDs []string
 	// hasReceivedChunk is set once the store was given a chunk of a padded snapshot.
 	hasReceivedChunk bool
 }

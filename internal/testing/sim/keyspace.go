@@ -91,18 +91,29 @@ func (s *simulation) buildInitialKeyspace(cluster *topology.Cluster) topology.Ke
 
 // createKeyspace takes the steps of membership.KeyspaceCreator, without the search. The slots then move to the keyspace.
 func (s *simulation) createKeyspace() {
-	keyspace := s.buildInitialKeyspace(s.cluster)
-	s.storeEverywhere(s.cluster.ReservePrefix(keyspace, "reservation"))
+	s.reserveKeyspace()
+	s.publishKeyspace()
+	s.startKeyspaceClients()
+}
+
+func (s *simulation) reserveKeyspace() {
+	s.storeEverywhere(s.cluster.ReservePrefix(s.buildInitialKeyspace(s.cluster), "reservation"))
 	s.storeEverywhere(s.cluster.EnforceReservation(s.cluster))
 	s.reservedCluster = s.cluster
+}
+
+func (s *simulation) publishKeyspace() {
 	var founders []string
 	for _, p := range s.listProcesses() {
 		founders = append(founders, p.getID())
 	}
-	next, err := s.cluster.AddKeyspace(keyspace, s.cluster, founders)
+	next, err := s.cluster.AddKeyspace(s.buildInitialKeyspace(s.cluster), s.cluster, founders)
 	s.requireNoError(err)
 	s.adoptCluster(next)
 	s.announceCluster()
+}
+
+func (s *simulation) startKeyspaceClients() {
 	s.createSlots(1000)
 	s.waitUntilServing()
 	s.areClientsStopped = false
@@ -118,6 +129,13 @@ func (s *simulation) storeEverywhere(next *topology.Cluster, err error) {
 }
 
 func (p *process) getID() string { return fmt.Sprint(p.node.id, "@", p.startedAt) }
+
+// saveProcessID does what package node does when it stores or starts with cluster.
+func (p *process) saveProcessID(cluster *topology.Cluster) {
+	if cluster.Reservation != nil {
+		p.node.disk.processIDs = append(slices.Clip(p.node.disk.processIDs), p.getID())
+	}
+}
 
 // addKeyspaceEngines does what package node does when it adopts a configuration.
 func (p *process) addKeyspaceEngines() {

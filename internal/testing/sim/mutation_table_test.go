@@ -56,6 +56,7 @@ var mutations = []mutation{
 	{"restore-fence-ignores-keyspace", "redis/command/unchanged_keyspace.go", "hasKeyspace && string(named) != name", "hasKeyspace && len(named) == 0"},
 	{"keyspace-reservation-ignored-by-leader", "engine/replica/leader_proposal.go", "e.refuseForeignKeys(request, &outcome, &when)", ""},
 	{"keyspace-forgets-stored-ranges", "engine/replica/keyspace_creation.go", "template.stored, connectShard", "storedRanges{}, connectShard"},
+	{"keyspace-founder-is-any-process", "engine/replica/keyspace_creation.go", "!e.cluster.GetKeyspace(e.GetKeyspace()).HasFounder(e.options.EarlierProcessIDs...)", "e.GetKeyspace() == topology.GlobalKeyspace"},
 	{"keyspace-confirms-global-users", "engine/replica/settings_confirmation.go", "s.SelectKeyspace(topology.GlobalKeyspace).findBestConfirmation()", "s.findBestConfirmation()"},
 
 	{"users-confirmed-by-any-range", "engine/replica/settings_quorum.go", "min(rangeConfirmedAt, e.findNodeMajorityConfirmation())", "rangeConfirmedAt"},

@@ -126,15 +126,20 @@ func (s *simulation) startNode(n *node) {
 	n.process = p
 	n.diskLedger.ClearBacklog()
 	p.log.Log = interruptibleLog{n.disk.log, p}
+	if n.disk.isRolledBack || n.disk.isCopy {
+		n.disk.processIDs = nil
+	}
 	engines, err := replica.NewEngineSet(replica.Options{
 		NodeID: n.id, Cluster: p.cluster, LeasePeriod: cmp.Or(s.editedLeasePeriod, s.leasePeriod), Visibility: s.visibility, MemoryBytes: s.memoryBytes, MaxBatchBytes: s.maxBatchBytes,
 		CheckpointInterval: s.checkpointInterval, DigestInterval: s.digestInterval, OmitsPauseMargin: s.omitsPauseMargin, SiteAsymmetries: s.statedAsymmetries, UsesRegionalRelays: s.usesRegionalRelays, LeaderSites: s.leaderSites,
 		Clock: p, Random: rand.New(&processRandom{rand.NewPCG(s.random.Uint64(), 0), s.hasEqualNonces}), DictionarySampleCount: chooseValue(s.hasDocuments, documentSampleCount, 0),
 		DiskLedger: &n.diskLedger, Host: p, PolicyOverride: p.overridePolicy, ColdKeyOverride: s.overrideColdKey, Logger: slog.New(probingHandler{handler, p}),
 		Changes: p.changes, Store: observedStore{n.disk.store, p}, Log: &p.log, IsLogRolledBack: n.disk.isRolledBack, IsLogCopied: n.disk.isCopy, Settings: n.disk.settings,
+		EarlierProcessIDs: n.disk.processIDs,
 	}, max(s.shardCount, 1), p.connectShard)
 	p.engine, n.disk.isRolledBack, n.disk.isCopy = &engineSet{engines, p.cluster}, false, false
 	s.requireNoError(err)
+	p.saveProcessID(p.cluster)
 	p.setTimer(s.drawDuration(0, time.Millisecond))
 	p.superviseVoters(nil)
 }
@@ -345,7 +350,7 @@ func (p *process) SaveCluster(cluster *topology.Cluster) {
 	p.cluster = cluster
 	p.addKeyspaceEngines()
 	if cluster.GetNode(p.node.id) != nil {
-		p.Run(replica.SyncQueue, func() { p.node.disk.cluster = cluster }, func() {})
+		p.Run(replica.SyncQueue, func() { p.saveProcessID(cluster); p.node.disk.cluster = cluster }, func() {})
 	}
 }
 
