@@ -190,12 +190,16 @@ func (r *recoveryRun) removeDestroyedNodes(fileCluster *topology.Cluster) error 
 			return err
 		}
 	}
-	next, err := cluster.RemoveDestroyedNodes(destroyed, slices.Collect(maps.Keys(r.client.Errors)))
+	suspects := forcedrecovery.ListSuspectClocks(cluster, r.client.MeasureClockOffsets())
+	next, err := cluster.RemoveDestroyedNodes(destroyed, slices.Concat(slices.Collect(maps.Keys(r.client.Errors)), suspects))
 	if err != nil {
 		return fmt.Errorf("--destroyed: %w", err)
 	}
 	if err := r.checkUnfencedVoters(next); err != nil {
 		return err
+	}
+	if err := forcedrecovery.CheckNewVoters(cluster, next, suspects); err != nil && r.getMode() != forcedrecovery.ReportOnly {
+		return fmt.Errorf("nothing was changed: %w", err)
 	}
 	r.client.Cluster = next.StampAfter(cluster, time.Now())
 	fmt.Fprintf(r.textOutput, "Without %s, the voter sites are %s.\n", formatShortList(r.names.listNames(destroyed)), formatShortList(listVoterSites(next)))

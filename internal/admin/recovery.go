@@ -6,6 +6,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"time"
 
@@ -80,10 +81,28 @@ func (c *RecoveryClient) getTimeout(id topology.NodeID) time.Duration {
 
 // CollectStatuses returns the status of each node that answers.
 func (c *RecoveryClient) CollectStatuses() map[topology.NodeID]Status {
-	return callAllNodes(c, func(node *topology.Node) (state Status, err error) {
-		err = c.Connector.CallNode(c.Context, node, c.getTimeout(node.ID), http.MethodGet, "/status", nil, &state)
-		return state, err
+	return callAllNodes(c, c.fetchStatus)
+}
+
+func (c *RecoveryClient) fetchStatus(node *topology.Node) (state Status, err error) {
+	err = c.Connector.CallNode(c.Context, node, c.getTimeout(node.ID), http.MethodGet, "/status", nil, &state)
+	return state, err
+}
+
+// MeasureClockOffsets omits the nodes that do not answer, and those of a release that does not report its time.
+func (c *RecoveryClient) MeasureClockOffsets() map[topology.NodeID]forcedrecovery.ClockOffset {
+	offsets := callAllNodes(c, func(node *topology.Node) (offset forcedrecovery.ClockOffset, _ error) {
+		sentAt := time.Now()
+		state, err := c.fetchStatus(node)
+		if nodeTime := time.UnixMilli(int64(state.ClockTimeSeconds * 1000)); state.ClockTimeSeconds != 0 {
+			offset = forcedrecovery.ClockOffset{Min: time.Until(nodeTime), Max: nodeTime.Sub(sentAt)}
+		}
+		return offset, err
 	})
+	maps.DeleteFunc(offsets, func(_ topology.NodeID, offset forcedrecovery.ClockOffset) bool {
+		return offset == forcedrecovery.ClockOffset{}
+	})
+	return offsets
 }
 
 // callAllNodes returns the results of the nodes for which call succeeds.

@@ -63,6 +63,9 @@ func (s *server) checkServing() error {
 // addHealthToStatus completes a status that has the engine's state.
 func (s *server) addHealthToStatus(result *status.Node) {
 	result.ConnectionProblems, result.ClockSource = s.transport.ListProblems(), string(s.options.Config.Clock.Source)
+	if own := s.clock.Read().GetOwnTime(); own.IsBounded() {
+		result.ClockTimeSeconds = time.Duration(own.Earliest).Seconds()
+	}
 	result.PauseDetection = string(s.clock.GetPauseDetection())
 	result.IsReady = result.IsReady && !result.IsRemoved
 	h, now := &s.health, time.Now()

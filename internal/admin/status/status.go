@@ -38,6 +38,8 @@ type Node struct {
 	// Build has the commit, toolchain and platform of the binary.
 	Build       string `json:"build"`
 	ClockSource string `json:"clock_source"`
+	// ClockTimeSeconds is the node's own Unix time, or zero from a release that does not report it.
+	ClockTimeSeconds float64 `json:"clock_timestamp_seconds"`
 	// PauseDetection is a clock.PauseDetection, or empty from a release that does not report it.
 	PauseDetection string `json:"pause_detection"`
 	// DiskProbeMs is the shorter of the last two probes of the disk, or the age of one that is stalled.

@@ -95,7 +95,7 @@ func (k *KeyspaceCreator) CreateKeyspace(ctx context.Context, keyspace topology.
 			return nil
 		}
 	}
-	if err := errors.Join(cluster.CheckNewKeyspace(keyspace), checkKeyspaceSupport(cluster, k.Client.CollectStatuses(ctx, cluster.Nodes))); err != nil {
+	if err := errors.Join(cluster.CheckNewKeyspace(keyspace), checkNodesForKeyspace(cluster, keyspace, k.Client.CollectStatuses(ctx, cluster.Nodes))); err != nil {
 		return err
 	}
 	if cluster.Reservation == nil { // The reservation would interrupt the use of existing keys.
@@ -121,7 +121,7 @@ func formatCreationCommand(keyspace topology.Keyspace) string {
 		keyspace.Name, keyspace.Prefix, strings.Join(keyspace.Sites, ","), strings.Join(keyspace.VoterSites, ","), keyspace.AllowsForwarding)
 }
 
-func checkKeyspaceSupport(cluster *topology.Cluster, statuses Statuses) error {
+func checkNodesForKeyspace(cluster *topology.Cluster, keyspace topology.Keyspace, statuses Statuses) error {
 	for _, node := range cluster.Nodes {
 		if state := statuses[node.ID]; state == nil {
 			return fmt.Errorf("node %s does not answer, and every node must learn of a new keyspace; start, replace or remove it first", node.Name)
@@ -129,7 +129,7 @@ func checkKeyspaceSupport(cluster *topology.Cluster, statuses Statuses) error {
 			return fmt.Errorf("keyspaces need cluster version %d, and node %s has %d; run leasekv upgrade finish", topology.ClusterVersion9, node.Name, state.ClusterVersion)
 		}
 	}
-	return nil
+	return checkKeyspaceVoters(cluster, keyspace, statuses)
 }
 
 func (k *KeyspaceCreator) convertPrefix(ctx context.Context, command string, keyspace topology.Keyspace) error {
@@ -149,7 +149,7 @@ func (k *KeyspaceCreator) convertPrefix(ctx context.Context, command string, key
 		return err
 	}
 	return k.RunRequest(newRewrite(command, func(cluster *topology.Cluster, statuses Statuses) (*topology.Cluster, error) {
-		if err := checkKeyspaceSupport(cluster, statuses); err != nil {
+		if err := checkNodesForKeyspace(cluster, keyspace, statuses); err != nil {
 			return nil, err
 		}
 		var founders []string

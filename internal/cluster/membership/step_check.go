@@ -61,23 +61,48 @@ func checkQuorums(cluster *topology.Cluster, keyspaces []topology.KeyspaceID, vo
 // checkNewVoters keeps a wrong clock from becoming the voters' time, by which keys expire. It exempts the voters that an abort restores.
 func (r *Record) checkNewVoters(next *topology.Cluster, rangeID topology.RangeID, statuses Statuses) error {
 	current, voters := r.Cluster.GetVoters(rangeID), next.GetVoters(rangeID)
-	hasSources := slices.ContainsFunc(current, func(id topology.NodeID) bool { return statuses[id] != nil && statuses[id].HasClockSource })
 	// A dispute that leaves a node its bound is usually an asymmetric path, so it matters only if it could make a wrong time the majority's.
 	endangersMajority := countDisputedClocks(voters, statuses) > countDisputedClocks(current, statuses) &&
 		!rangelog.IsQuorum(voters, func(id topology.NodeID) bool { return statuses[id] != nil && !statuses[id].IsClockDisputed })
+	for _, id := range voters {
+		if slices.Contains(current, id) || r.Change != nil && slices.Contains(r.Change.Origin.GetVoters(rangeID), id) {
+			continue
+		}
+		if err := checkVoterClock(next.GetNode(id).Name, statuses[id], statuses.hasClockSource(current), endangersMajority); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkKeyspaceVoters compares the clocks of a new keyspace's voters with the voters of GlobalKeyspace.
+func checkKeyspaceVoters(cluster *topology.Cluster, keyspace topology.Keyspace, statuses Statuses) error {
+	for _, site := range keyspace.VoterSites {
+		for _, id := range cluster.GetSiteNodes(site) {
+			if err := checkVoterClock(cluster.GetNode(id).Name, statuses[id], statuses.hasClockSource(cluster.GetVoters(0)), false); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s Statuses) hasClockSource(ids []topology.NodeID) bool {
+	return slices.ContainsFunc(ids, func(id topology.NodeID) bool { return s[id] != nil && s[id].HasClockSource })
+}
+
+// checkVoterClock accepts a nil state. hasSources is set if a current voter has a clock source.
+func checkVoterClock(name string, state *status.Node, hasSources, endangersMajority bool) error {
+	if state == nil {
+		return nil
+	}
 	maxOffset := maxOffsetWithoutSources
 	if hasSources {
 		maxOffset = maxOffsetWithSources
 	}
-	for _, id := range voters {
-		state := statuses[id]
-		if state == nil || slices.Contains(current, id) || r.Change != nil && slices.Contains(r.Change.Origin.GetVoters(rangeID), id) {
-			continue
-		}
-		if offset := getMaxClockOffset(state); offset > maxOffset || hasSources && state.IsClockDisputed && (state.ClockBoundMs < 0 || endangersMajority) {
-			return fmt.Errorf("node %s cannot become a voter, because its clock differs from those of the voters by up to %v; correct the clocks that leasekv status reports",
-				next.GetNode(id).Name, offset.Round(time.Millisecond))
-		}
+	if offset := getMaxClockOffset(state); offset > maxOffset || hasSources && state.IsClockDisputed && (state.ClockBoundMs < 0 || endangersMajority) {
+		return fmt.Errorf("node %s cannot become a voter, because its clock differs from those of the voters by up to %v; correct the clocks that leasekv status reports",
+			name, offset.Round(time.Millisecond))
 	}
 	return nil
 }
