@@ -159,12 +159,15 @@ func (s *simulation) checkRolesReturn() {
 }
 
 // correctClocksThatBlockMoves follows the advice of a supervisor, because a clock fault can outlast the others.
+// A clock within its bound stays as it is, so a role that does not return to it is a violation.
 func (s *simulation) correctClocksThatBlockMoves() {
 	if !strings.Contains(s.lastObstacle, clockAdvice) {
 		return
 	}
 	for _, n := range s.nodes {
-		n.sourceError, n.wallOffset = sourceError{}, 0
+		if n.sourceError = (sourceError{}); n.wallOffset.Abs() > s.clockBound {
+			n.wallOffset = 0
+		}
 	}
 }
 

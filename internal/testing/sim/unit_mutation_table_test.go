@@ -2,6 +2,9 @@ package sim
 
 // unitMutations remove guards whose states no seed reaches, by the name of the test in their package that must fail.
 var unitMutations = map[string][]mutation{
+	"TestVoterThatWasDestroyedEarlierCounts": {
+		{"r12-destroyed-sites-forgotten", "cluster/forcedrecovery/unfenced_voters.go", ".GetLayoutWithDestroyedNodes()", ".BuildSiteLayout()"},
+	},
 	"TestVotersOfTheFileDoNotRuleOutServingStandbys": {
 		{"r12-destroyed-standbys-not-counted", "cluster/forcedrecovery/unfenced_voters.go", "countCommonNodes(silent, destroyed) == 0", "true"},
 	},
