@@ -86,6 +86,12 @@ func RemoveFile(fileSystem FileSystem, path string) error {
 	return fileSystem.SyncDirectory(filepath.Dir(path))
 }
 
+// IsWritebackError reports whether the error of a file's first sync may be that of an earlier process's writeback.
+// A full thin pool, and a quota that is checked at writeback, do not report EIO.
+func IsWritebackError(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
 // RepairTail makes durable whatever later reads return, for a file that an earlier process synced up to syncedOffset.
 // It returns the size of the file, which it truncates where the unsynced part is unreadable.
 //
@@ -93,7 +99,7 @@ func RemoveFile(fileSystem FileSystem, path string) error {
 // their content. Eviction reveals what the disk has, and the rewrite covers pages that the kernel did not evict.
 // ext4 fails every read of the evicted pages, until they are truncated.
 func RepairTail(file File, syncedOffset int64) (size int64, _ error) {
-	if err := file.SyncData(); err != nil && !errors.Is(err, syscall.EIO) {
+	if err := file.SyncData(); err != nil && !IsWritebackError(err) {
 		return 0, err
 	}
 	file.Advise(Evict, 0, 0)            // A partial range would leave the pages that cross its ends.

@@ -73,9 +73,7 @@ func (e *Engine) setLiveness(p *peer, isLive bool) {
 		e.leases.lastPeerChangeAt = e.clock.now
 		if !isLive {
 			e.lastVoterFailureAt = e.clock.now
-			if e.postponement.failoverStartedAt == 0 || e.clock.now.Sub(e.postponement.failoverStartedAt) > e.timing.Period {
-				e.postponement.failoverStartedAt = e.clock.now
-			}
+			e.recordVoterFailure(p)
 		}
 		e.handlePeerChange(p)
 	}

@@ -23,8 +23,21 @@ type postponeState struct {
 	nextDueAt     clock.Instant
 	// failoverStartedAt is the first failure of a voter in the last lease period, or an earlier one.
 	failoverStartedAt clock.Instant
+	// soleFailedVoter is nil once a second voter has failed since failoverStartedAt.
+	soleFailedVoter *peer
 	// stalledHolders have a stallEndsAt that may concern an unreleased entry.
 	stalledHolders []*voterStream
+}
+
+// recordVoterFailure starts a failover, unless that of another voter may still delay writes. The earlier one of the same
+// voter has ended once that has been back for a round trip.
+func (e *Engine) recordVoterFailure(p *peer) {
+	switch state := &e.postponement; {
+	case e.getFailoverAge() > e.timing.Period, state.soleFailedVoter == p && p.returnedAt > state.failoverStartedAt && e.clock.now.Sub(p.returnedAt) > e.leases.maxRoundTrip:
+		state.failoverStartedAt, state.soleFailedVoter = e.clock.now, p
+	case state.soleFailedVoter != p:
+		state.soleFailedVoter = nil
+	}
 }
 
 func (e *Engine) getFailoverAge() time.Duration {

@@ -208,7 +208,7 @@ func (r *Reader) failAttempt(a readAttempt, source *Node, cause error, now insta
 		read.lastFailure = nil
 		r.failRead(read, cause)
 	default:
-		if read.failedNode, read.lastFailure, read.pendingCount = source, cause, read.pendingCount-1; read.pendingCount == 0 {
+		if read.failedNode, read.lastFailure, read.pendingCount = source, selectFailure(read.lastFailure, cause), read.pendingCount-1; read.pendingCount == 0 {
 			r.advanceRead(read, now)
 		}
 	}
@@ -250,4 +250,12 @@ func describeOutcome(outcome, cause, lastFailure error) error {
 		return fmt.Errorf("%w: %w", outcome, cause)
 	}
 	return fmt.Errorf("%w: %w, after %w", outcome, cause, lastFailure)
+}
+
+// selectFailure keeps a node's refusal, which names the cause, in place of the later failure of a connection.
+func selectFailure(earlier, later error) error {
+	if errors.As(earlier, new(protocol.Error)) && !errors.As(later, new(protocol.Error)) {
+		return earlier
+	}
+	return later
 }

@@ -158,8 +158,9 @@ func (w *Writer) setTimer(write *Write, delay time.Duration) {
 // abandonAttempt stops waiting for the current attempt.
 func (write *Write) abandonAttempt(cause error) {
 	a := write.attempt
-	write.attempt, write.lastFailure = nil, cause
+	write.attempt, write.lastFailure = nil, selectFailure(write.lastFailure, cause)
 	if a.sentAt != 0 {
+		write.lastFailure = cause // It explains the uncertainty.
 		write.mayHaveRun, write.abandonedUntil = true, max(write.abandonedUntil, a.deadline)
 	}
 	if a.sentAt != 0 && a.ResendRule == ResendNever || write.Reservation != nil || IsRejection(cause) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
-	"syscall"
 
 	"github.com/leasekv/leasekv/internal/base/disk"
 )
@@ -40,13 +39,13 @@ func (d *Directory) syncFiles() error {
 }
 
 // syncOrEvictFile evicts the pages of file after a failed sync, so that its reader checks what the disk has. As in
-// disk.RepairTail, EIO is no error, because it may concern only bytes that no process has acknowledged.
+// disk.RepairTail, a failed writeback is no error, because it may concern only bytes that no process has acknowledged.
 func syncOrEvictFile(file disk.File) error {
 	err := file.SyncData()
 	if err != nil {
 		file.Advise(disk.Evict, 0, 0)
 	}
-	if errors.Is(err, syscall.EIO) {
+	if disk.IsWritebackError(err) {
 		return nil
 	}
 	return err

@@ -66,3 +66,21 @@ func TestCopyWhoseSyncFailsIsRefusedAtEveryOpen(t *testing.T) {
 		}
 	}
 }
+
+// A thin pool that was full reports ENOSPC for an earlier writeback, once for each file.
+func TestEarlierWritebackErrorDoesNotFailOpen(t *testing.T) {
+	for _, syncErr := range []error{syscall.EIO, syscall.ENOSPC, syscall.EDQUOT} {
+		path := t.TempDir()
+		fileSystem, _ := createUnsyncedCopy(t, path)
+		fileSystem.BeforeChange = func(operation, filePath string) error {
+			if operation != "sync" || filepath.Base(filePath) != "spare" {
+				return nil
+			}
+			fileSystem.BeforeChange = nil
+			return syncErr
+		}
+		directory, err := Open(path, Options{NodeID: 1, NodeName: "tokyo-1", FileSystem: fileSystem})
+		require.NoError(t, err)
+		require.NoError(t, directory.Close())
+	}
+}

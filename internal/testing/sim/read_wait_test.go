@@ -67,3 +67,31 @@ func (f *timingRun) measureMedianWrite() time.Duration {
 	slices.Sort(measured.writeLatencies)
 	return measured.writeLatencies[len(measured.writeLatencies)/2]
 }
+
+// The second outage starts in the interval in which an outage of another voter would stop the postponements.
+func TestReadsThroughASecondOutageOfOneVoter(t *testing.T) {
+	network, err := wan.LoadTopology("world8")
+	require.NoError(t, err)
+	runSeeds(t, 5, func(seed uint64) {
+		result := runScript(seed, getTraceOutput(), getTimingSettings(network), func(s *simulation) {
+			f := startTimingRun(s, 2*time.Millisecond)
+			f.runFor(4 * f.leasePeriod)
+			target := f.nodes[int(seed)%f.voterSiteCount]
+			f.current = &episode{touched: map[*node]bool{target: true}}
+			for _, durations := range [][2]time.Duration{{500 * time.Millisecond, 900 * time.Millisecond}, {2 * time.Second, 4 * time.Second}} {
+				f.lastFaultAt = f.now
+				f.isolateNode(target.id)
+				f.runFor(durations[0])
+				f.healLinks()
+				f.runFor(durations[1])
+			}
+			if e := f.current; e.slowestRead > 150*time.Millisecond || e.longestStall > f.leasePeriod || e.failureCount > 0 {
+				t.Errorf("seed %d: a read has waited %v and a write %v, and %d writes have failed; expected at most 150ms, %v and 0",
+					seed, e.slowestRead, e.longestStall, e.failureCount, f.leasePeriod)
+			}
+		})
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	})
+}
