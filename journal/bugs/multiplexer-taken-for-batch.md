@@ -9,6 +9,9 @@ so the node inferred that all its input was old, and refused it. The client's re
 
 **Fix.** A connection that states deadlines is never a batch sender, and the age of its input counts from the arrival at the node or proxy. Its deadline covers any wait in the client.
 
+With the client of ef148fdb at 6,000 writes a second, 4,395 of 119,558 writes still failed 20 to 40 s after the pause before the fix, and none after it (one run each).
+At 8,000 a second, the shared machine was too slow: writes failed before the pause in five of six runs. In the sixth, with the fix and the old client, 69% failed after it, while a second client's latency had doubled.
+
 **Tests.** `TestConnectionThatStatesDeadlinesIsNoBatchSender` and `TestArrivalTimeOfASocketThatIsAlwaysFull`.
 
 **Cost.** A large pipeline through the Go client or the proxy competes as ordinary writes, unless it uses bulk mode, and gets refusals instead of backpressure.
