@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/storage/capacity"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
+)
+
+func (s *simulation) awaitReply(origin topology.NodeID, arguments ...string) string {
+	reply := s.submitRequest(origin, s.parseCommand(arguments...), command.UnpipelinedPriority)
+	s.runUntil(func() bool { return *reply != "" })
+	return *reply
+}
+
+func TestOverwriteThatCompressesWorseCountsAsGrowth(t *testing.T) {
+	chosen := getScenarioSettings(3, 1)
+	useDocuments(&chosen)
+	var reply string
+	result := runScript(1, getTraceOutput(), chosen, func(s *simulation) {
+		s.waitUntilServing()
+		s.setDocumentsUntilAdoption(1)
+		key, randomValue := string(s.getDocument(0).key)+":other", make([]byte, 4000)
+		for index := range randomValue {
+			randomValue[index] = byte(s.random.Uint32())
+		}
+		s.awaitReply(4, "SET", key, strings.Repeat("a", len(randomValue)))
+		for _, p := range s.listProcesses() {
+			p.callEngine(localSource, func() { p.engine.GetEngine(0).SetCapacity(capacity.Disk, 1<<20) })
+		}
+		s.runFor(s.leasePeriod)
+		require.True(t, strings.HasPrefix(s.awaitReply(4, "SET", key+":new", "1"), "-OOM "))
+		reply = s.awaitReply(4, "SET", key, string(randomValue))
+	})
+	require.Nil(t, result.Violation)
+	require.Regexp(t, `^(\+OK|-OOM )`, reply)
+	assert.NotEqual(knownissue.ExpectFailure(t, "overwrites-grow-compressed-store"), command.ReplyOK, reply)
+}
+
+func TestExcludedNodeAnswersAReadWhoseEntryArrivesInTime(t *testing.T) {
+	var reply string
+	result := runScript(1, getTraceOutput(), getScenarioSettings(3, 2), func(s *simulation) {
+		s.waitUntilServing()
+		s.addLinkFault(time.Hour, linkFault{delay: 2 * time.Second, isAffected: func(_, to *node, channel transport.Channel) bool {
+			return to.id == 4 && channel != transport.LeaseChannel
+		}})
+		s.repeatWrites(1, 3*s.leasePeriod)
+		s.requireExclusion(4, "network", true)
+		key := string(s.slots[0].keys[0].name) + ":other"
+		s.awaitReply(1, "SET", key, "new")
+		reply = s.awaitReply(4, "GET", key)
+	})
+	require.Nil(t, result.Violation)
+	require.Regexp(t, `^(\$3\r\nnew|-TRYAGAIN )`, reply)
+	assert.Equal(knownissue.ExpectFailure(t, "excluded-node-refuses-reads"), "$3\r\nnew\r\n", reply)
+}
+
+func TestWriteOfAnExpiringKeyDoesNotDelayReadsOfAFreeze(t *testing.T) {
+	chosen := getScenarioSettings(3, 2)
+	useDistantUrgentFreezes(&chosen)
+	chosen.leasePeriod, chosen.minLatency, chosen.maxLatency = 2*time.Second, 120*time.Millisecond, 130*time.Millisecond
+	var frozen *freeze
+	result := runScript(1, getTraceOutput(), chosen, func(s *simulation) {
+		s.waitUntilServing()
+		s.runFor(20 * time.Second)
+		deadline := s.now + 4*time.Second
+		formatKey := func(offset int) string { return fmt.Sprint("{card}:rate:", offset) }
+		for offset := -900; offset < 300; offset += 4 { // With many expiration times, the leader seals a whole second ahead.
+			s.submitRequest(4, s.parseCommand("SET", formatKey(offset), "5", "PXAT", fmt.Sprint((wallEpoch+int64(deadline))/1e6+int64(offset))), command.PipelinedPriority)
+		}
+		s.runFor(deadline - 700*time.Millisecond - s.now)
+		for offset := -400; offset < 100; offset += 40 {
+			s.submitRequest(4, s.parseCommand("INCR", formatKey(offset)), command.PipelinedPriority)
+		}
+		s.runFor(20 * time.Millisecond)
+		frozen = s.startFreeze(s.getNode(4), command.UnpipelinedPriority, "{card}:freeze")
+		s.runUntil(func() bool { return frozen.reply != "" })
+	})
+	require.Nil(t, result.Violation)
+	require.Equal(t, command.ReplyOK, frozen.reply)
+	require.Less(t, frozen.longestWait, time.Second)
+	assert.LessOrEqual(knownissue.ExpectFailure(t, "expiring-write-delays-freeze-reads"), frozen.longestWait, 450*time.Millisecond)
+}
