@@ -61,7 +61,8 @@ func (op *operation) chooseTargetExcept(isExcluded func(*peer) bool) *peer {
 }
 
 func (op *operation) canWaitLocally() bool {
-	return !op.needsEntry && op.replica.state.IsLoaded && op.replica.follower.install == nil && op.replica.hasLiveMajority()
+	r := op.replica
+	return !op.needsEntry && r.state.IsLoaded && !r.isLeaving() && r.follower.install == nil && r.hasLiveMajority()
 }
 
 // getForwardCost returns the round trip, or a higher value for a peer that is impaired or has not answered yet.

@@ -91,6 +91,15 @@ func (r *replica) startConfirmedReads(queue *[]*operation) {
 	if len(*queue) == 0 {
 		return
 	}
+	if !r.state.IsLoaded { // No confirmation comes for a discarded copy. Without one, routeRead adds no read to queue.
+		for _, op := range *queue {
+			if op.done != nil {
+				op.routeRead()
+			}
+		}
+		*queue = nil
+		return
+	}
 	q := r.buildQuorum()
 	confirmedAt, isRefused := q.GetConfirmationTime(), !r.hasLiveMajority() && !r.mayRegainMajority()
 	for len(*queue) > 0 {
