@@ -19,6 +19,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/compression"
 )
@@ -78,13 +79,16 @@ func OpenArchive(path string, checksumSeed uint64, logger *slog.Logger) (*Archiv
 			return nil, err
 		}
 		file := blockFile{size: information.Size(), modifiedAt: information.ModTime()}
+		var rangeID topology.RangeID
 		var dictionaryID compression.DictionaryID
 		if entry.Name() == deadlineName {
 			a.retainUntil, a.isActive = file.modifiedAt, true
 		} else if _, err := fmt.Sscanf(entry.Name(), blockNameFormat, &file.offset, &file.time); err == nil {
 			a.files, a.writtenOffset = append(a.files, file), file.offset+file.size+1
-		} else if _, err := fmt.Sscanf(entry.Name(), dictionaryNameFormat, &dictionaryID); err == nil {
-			a.loadDictionary(dictionaryID, file.modifiedAt)
+		} else if _, err := fmt.Sscanf(entry.Name(), dictionaryNameFormat, &rangeID, &dictionaryID); err == nil {
+			a.loadDictionary(rangeID, dictionaryID, file.modifiedAt)
+		} else if _, err := fmt.Sscanf(entry.Name(), legacyDictionaryNameFormat, &dictionaryID); err == nil {
+			a.loadDictionary(unknownRange, dictionaryID, file.modifiedAt)
 		}
 	}
 	a.flushedOffset = a.writtenOffset

@@ -19,12 +19,12 @@ func TestArchiveKeepsDictionariesAsLongAsRecords(t *testing.T) {
 	dictionary, l := new(compression.Registry).TrainCandidate(samples, nil), createArchivedLog(t)
 	require.True(t, l.IsArchiving(0))
 	require.NoError(t, l.archive.ExtendRetention(time.Now().Add(3*MaxRetention)))
-	l.RetainDictionaries(compression.Set{}.WithCurrent(dictionary))
+	l.RetainDictionaries(0, compression.Set{}.WithCurrent(dictionary))
 	l = openTestLog(t, l.archive.path, 1)
 	require.NoError(t, l.archive.Maintain(time.Now().Add(MaxRetention/2), 1<<20, 1<<20))
 	require.NotNil(t, l.FindDictionary(dictionary.ID))
 
-	path := l.archive.getDictionaryPath(dictionary.ID)
+	path := l.archive.getDictionaryPath(0, dictionary.ID)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	content[len(content)-1]++

@@ -32,11 +32,13 @@ type Erasure struct {
 	MayHaveDictionaries bool
 }
 
+func (e Erasure) hasRange(id topology.RangeID) bool { return id >= e.Start && id < e.End }
+
 // SetRangeFilter makes the log drop the records of a range while isRetained, which must not block, reports false. It precedes the first Append.
 func (l *Log) SetRangeFilter(isRetained func(topology.RangeID) bool) { l.isRangeRetained = isRetained }
 
 // EraseRanges removes the records of ranges that the filter drops, from the memory and the files. It requires an archive.
-// The retained dictionaries have parts of values, and do not name their ranges, so it deletes all of them.
+// The retained dictionaries have parts of values, so it deletes those of these ranges, and those whose range is unknown.
 func (l *Log) EraseRanges(ctx context.Context, erasure Erasure) error {
 	a := l.archive
 	markerPath := a.getErasurePath(erasure.Start)
@@ -57,10 +59,10 @@ func (l *Log) EraseRanges(ctx context.Context, erasure Erasure) error {
 		}
 		hasRecord = hasRecord || isChanged
 	}
-	if hasRecord || erasure.MayHaveDictionaries {
-		if err := a.deleteExpiredDictionaries(time.Time{}, false); err != nil {
-			return err
-		}
+	if err := a.deleteDictionaries(func(file dictionaryFile) bool {
+		return erasure.hasRange(file.rangeID) || file.rangeID == unknownRange && (hasRecord || erasure.MayHaveDictionaries)
+	}); err != nil {
+		return err
 	}
 	if err := os.WriteFile(markerPath, nil, disk.PrivateFileMode); !errors.Is(err, fs.ErrNotExist) { // The directory exists only after a reader's request.
 		return err
@@ -142,7 +144,7 @@ func (l *Log) rewriteFile(file *os.File, erasure Erasure, mayGrow bool) (isChang
 func (e Erasure) eraseRecords(records []byte) (isChanged bool) {
 	for reader := wire.NewReader(records); reader.HasMore(); {
 		start := len(records) - reader.GetRemainingSize()
-		if record := ReadRecord(&reader); reader.GetError() == nil && record.Range >= e.Start && record.Range < e.End {
+		if record := ReadRecord(&reader); reader.GetError() == nil && e.hasRange(record.Range) {
 			writePadding(records[start : len(records)-reader.GetRemainingSize()])
 			isChanged = true
 		}

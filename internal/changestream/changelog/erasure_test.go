@@ -71,19 +71,41 @@ func hasErasedText(t *testing.T, directory string) (isFound bool) {
 	return isFound
 }
 
+func trainDictionary(index uint64) *compression.Dictionary {
+	var samples [][]byte
+	for seed := range uint64(32) {
+		samples = append(samples, cardrecord.AppendRecord(nil, cardrecord.Limit, 32*index+seed, false))
+	}
+	return new(compression.Registry).TrainCandidate(samples, nil)
+}
+
+func TestErasureKeepsDictionariesOfOtherRanges(t *testing.T) {
+	path := t.TempDir()
+	l, ids := openTwoRangeLog(t, path), map[topology.RangeID]compression.DictionaryID{}
+	for index, rangeID := range []topology.RangeID{0, erasedRange, unknownRange} {
+		dictionary := trainDictionary(uint64(index))
+		ids[rangeID] = dictionary.ID
+		l.RetainDictionaries(rangeID, compression.Set{}.WithCurrent(dictionary))
+	}
+	appendToBothRanges(l, 1, 1)
+	l = openTwoRangeLog(t, path)
+	require.Len(t, l.archive.dictionaries, len(ids))
+	require.NoError(t, l.EraseRanges(t.Context(), testErasure))
+	l = openTwoRangeLog(t, path)
+	for rangeID, id := range ids {
+		require.Equal(t, rangeID == 0, l.FindDictionary(id) != nil, "whether the dictionary of range %d is retained", rangeID)
+	}
+}
+
 func TestErasureRemovesOnlyItsRanges(t *testing.T) {
 	path, isRetained := t.TempDir(), true
 	l := openTwoRangeLog(t, path)
 	l.SetRangeFilter(func(rangeID topology.RangeID) bool { return rangeID != erasedRange || isRetained })
-	var samples [][]byte
-	for seed := range uint64(32) {
-		samples = append(samples, cardrecord.AppendRecord(nil, cardrecord.Limit, seed, false))
-	}
-	dictionary := new(compression.Registry).TrainCandidate(samples, nil)
+	dictionary := trainDictionary(0)
 	for round := range 2 { // The site returns to the keyspace, and leaves it again.
 		isRetained = true
 		require.NoError(t, l.ResetErasure(erasedRange))
-		l.RetainDictionaries(compression.Set{}.WithCurrent(dictionary))
+		l.RetainDictionaries(erasedRange, compression.Set{}.WithCurrent(dictionary))
 		appendToBothRanges(l, uint64(round*300+1), uint64(round*300+290))
 		require.True(t, hasErasedText(t, path))
 		isRetained = false
@@ -91,7 +113,7 @@ func TestErasureRemovesOnlyItsRanges(t *testing.T) {
 		appendToBothRanges(l, uint64(round*300+291), uint64(round*300+300))
 		require.False(t, hasErasedText(t, path))
 		require.False(t, l.IsArchiving(erasedRange))
-		require.NoFileExists(t, l.archive.getDictionaryPath(dictionary.ID))
+		require.NoFileExists(t, l.archive.getDictionaryPath(erasedRange, dictionary.ID))
 		require.Equal(t, map[topology.RangeID]int{0: round*300 + 300}, countRecords(t, l))
 	}
 	require.Equal(t, map[topology.RangeID]int{0: 600}, countRecords(t, openTwoRangeLog(t, path)))

@@ -70,10 +70,10 @@ func (e *Engine) archiveDictionaries(updates []storage.Update) {
 		}
 		if stored, _, err := e.options.Store.TryGet(update.Range, dictionaryKey, nil); err == nil {
 			set, _ := e.compression.registry.DecodeSet(stored.Value) // An error only leaves a gap in the history.
-			e.options.Changes.RetainDictionaries(set)
+			e.options.Changes.RetainDictionaries(update.Range, set)
 		}
 		if r := e.replicas[update.Range].Load(); r != nil && r.dictionaries.Load() != nil { // An earlier one of updates may add a dictionary.
-			e.options.Changes.RetainDictionaries(*r.dictionaries.Load())
+			e.options.Changes.RetainDictionaries(update.Range, *r.dictionaries.Load())
 		}
 	}
 }
