@@ -19,6 +19,8 @@ import (
 
 const (
 	surveyInterval = time.Minute
+	// memberRefreshInterval applies while no node of the home site answers, because only those report its new nodes to the probes.
+	memberRefreshInterval = 2 * time.Second
 	// A survey asks another node of a site after each surveyStagger without an answer, up to surveyedNodesPerSite.
 	surveyStagger        = 250 * time.Millisecond
 	surveyedNodesPerSite = 3
@@ -41,12 +43,39 @@ type survey struct {
 func (r *Router) repeatSurveys() {
 	r.surveyErr = r.runSurvey()
 	close(r.hasSurvey)
-	for {
+	for surveyedAt := readClock(); ; {
 		select {
 		case <-r.ctx.Done():
 			return
-		case <-time.After(surveyInterval):
+		case <-time.After(memberRefreshInterval):
+		}
+		if readClock()-surveyedAt >= surveyInterval {
 			_ = r.runSurvey() // Requests report a lasting failure.
+			surveyedAt = readClock()
+		} else if r.isHomeSiteSilent() {
+			r.refreshMembers()
+		}
+	}
+}
+
+func (r *Router) isHomeSiteSilent() bool {
+	ranked, now := r.rankedSites.Load(), readClock()
+	return ranked != nil && !slices.ContainsFunc((*ranked)[0].table.Load().nodes, func(n *Node) bool {
+		return !n.IsDown() || now-instant(n.lastReplyAt.Load()) < 2*probeInterval
+	})
+}
+
+// refreshMembers reads the membership at the nearest other site that has a confirmed one.
+func (r *Router) refreshMembers() {
+	s, sites := &survey{router: r, isSiteQueried: make(map[*site]bool)}, r.listKnownSites()
+	slices.SortFunc(sites, compareRoundTrips)
+	for _, known := range sites {
+		s.isSiteQueried[known] = true
+	}
+	for _, target := range sites {
+		if target != r.getSites()[0] && !s.hasMemberQuery {
+			s.querySite(target)
+			s.queries.Wait()
 		}
 	}
 }
@@ -208,11 +237,13 @@ func (s *site) recordRoundTrip(roundTrip time.Duration) {
 	s.roundTrip.Store(int64(max(min(roundTrip, cmp.Or(s.getRoundTrip(), roundTrip)), 1)))
 }
 
+func compareRoundTrips(left, right *site) int {
+	return cmp.Or(cmp.Compare(cmp.Or(left.getRoundTrip(), defaultDialTimeout), cmp.Or(right.getRoundTrip(), defaultDialTimeout)), cmp.Compare(left.name, right.name))
+}
+
 // rankSites requires the mutex.
 func (r *Router) rankSites() {
-	known := slices.SortedFunc(maps.Values(r.sitesByName), func(left, right *site) int {
-		return cmp.Or(cmp.Compare(cmp.Or(left.getRoundTrip(), defaultDialTimeout), cmp.Or(right.getRoundTrip(), defaultDialTimeout)), cmp.Compare(left.name, right.name))
-	})
+	known := slices.SortedFunc(maps.Values(r.sitesByName), compareRoundTrips)
 	sites := slices.DeleteFunc(slices.Clone(known), func(s *site) bool { return s.getRoundTrip() == 0 && !r.usesUnmeasuredSites })
 	if len(sites) == 0 {
 		return

@@ -2,6 +2,7 @@
 package routingtest
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -66,8 +67,10 @@ type Cluster struct {
 	// EditRoutes, if set, changes each reply to CLUSTER ROUTES. With RequiresLogin, only a user gets one.
 	EditRoutes    atomic.Pointer[func(*slotmap.Routes)]
 	RequiresLogin atomic.Bool
-	handler       Handler
-	clockOrigin   time.Time
+	// Members, if set, replaces Topology in the reply to CLUSTER MEMBERS.
+	Members     atomic.Pointer[topology.Cluster]
+	handler     Handler
+	clockOrigin time.Time
 }
 
 // SetKeyspace makes every node report the keyspace "eu", with the prefix "eu:", in a configuration with rank.
@@ -175,7 +178,7 @@ func (c *Cluster) runCommand(request *Request) string {
 	case arguments[0] == "CLUSTER" && c.RequiresLogin.Load() && request.UserName == "":
 		return "-NOAUTH Authentication required.\r\n"
 	case name == "CLUSTER MEMBERS":
-		members, _ := json.Marshal(c.Topology)
+		members, _ := json.Marshal(cmp.Or(c.Members.Load(), c.Topology))
 		return string(protocol.AppendBulk(nil, members))
 	case name == "CLUSTER ROUTES":
 		routes := slotmap.Routes{Site: n.Site, CanServe: true, UrgentKeys: []string{"*:freeze"}, Intervals: slotmap.ListRoutes(c.Topology, n.Site, nil),
