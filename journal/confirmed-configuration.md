@@ -15,7 +15,7 @@ And it is relayed, so a node that reaches one voter, or only its neighbor, serve
 
 A confirmation never lapses, so a partitioned node can miss a change. Two more checks cover it. A regional forward goes only to a peer that has answered with no higher rank. And a holder refuses the scan of a caller whose site or list of keyspaces is outdated.
 
-**A client or proxy** cannot know that its keyspaces are current, so its confirmation does lapse, after four probe intervals. `Router.CheckTarget` precedes every attempt. A home site that the operator has named needs no confirmation, because nothing crosses a border, and because its node's `CLUSTERDOWN` is the best answer in an outage.
+**A client or proxy** cannot know that its keyspaces are current, so its confirmation does lapse, after four probe intervals. The proxy [awaits a renewal](bugs/proxy-lost-fallback-after-pause.md) that is only late. `Router.CheckTarget` precedes every attempt. A home site that the operator has named needs no confirmation, because nothing crosses a border, and because its node's `CLUSTERDOWN` is the best answer in an outage.
 
 ## Measurement
 

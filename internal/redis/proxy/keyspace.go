@@ -26,6 +26,10 @@ func (s *session) adoptKeyspaces() {
 			router.WaitForConfirmation(ctx)
 		})
 	}
+	if router.IsRenewalPending(s.receivedAt) { // The proxy does not retry, so its commands would lose the fallback sites.
+		deadline := s.receivedAt.Add(s.proxy.options.AnswerTimeout / 4)
+		s.runUnlocked(func() { router.WaitForRenewal(deadline) })
+	}
 	if version := router.GetKeyspaceVersion(); version != s.keyspaceVersion {
 		s.waitUntil(func() bool { return len(s.calls.elements) == 0 })
 		s.keyspaceVersion = version

@@ -81,3 +81,25 @@ func (c *testCluster) runCommand(text string) string {
 	assert.NoError(c.t, err)
 	return string(reply)
 }
+
+// Paused nodes let the confirmation lapse without a failed probe, as a pause of the proxy does.
+func TestCommandsAwaitLateConfirmation(t *testing.T) {
+	t.Parallel()
+	c, cluster := startRegionalProxy(t, func(routingtest.Request) string { return "+OK\r\n" }, func(*routingtest.Cluster) {})
+	router := c.proxy.router
+	router.WaitForSurvey(t.Context())
+	require.Eventually(t, func() bool { return c.runCommand("GET card") == "+OK\r\n" && c.runCommand("SET card 1") == "+OK\r\n" }, testTimeout, time.Millisecond)
+	for _, n := range cluster.Nodes {
+		n.Pause.Lock()
+	}
+	require.Eventually(t, func() bool {
+		return router.CheckTarget(0, router.SelectOrderedNode(0, nil), 0) != nil
+	}, testTimeout, time.Millisecond)
+	reader, writer := c.connectClient("GET card"), c.connectClient("SET card 2")
+	time.Sleep(100 * time.Millisecond) // A longer or shorter delay cannot fail the test.
+	for _, n := range cluster.Nodes {
+		n.Pause.Unlock()
+	}
+	reader.expectReplies("+OK")
+	writer.expectReplies("+OK")
+}

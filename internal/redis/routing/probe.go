@@ -24,7 +24,9 @@ var errCannotServe = errors.New("the node is stopping, loading or cut off from t
 
 // nodeProbe is the connection on which a node is asked for its health, routes and clock.
 type nodeProbe struct {
-	// isBusy gives one goroutine the other fields.
+	// isConfirming is set if the last finished probe has confirmed the keyspaces for every site.
+	isConfirming atomic.Bool
+	// isBusy gives one goroutine the following fields.
 	isBusy      atomic.Bool
 	startedAt   instant
 	identity    Identity
@@ -92,6 +94,7 @@ func (r *Router) probeNode(n *Node) {
 	} else {
 		n.probe.closeConnection()
 	}
+	n.probe.isConfirming.Store(err == nil && routes.HasConfirmedConfiguration() && routes.CanServeAnyKeyspace())
 	if err == nil || IsRejection(err) { // A node that rejects the probe's user may serve others.
 		n.recordReply(readClock())
 	}

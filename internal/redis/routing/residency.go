@@ -22,6 +22,8 @@ const KeylessSlot Slot = topology.SlotCount
 // confirmationLifetime is the time for which a node's answer shows that the Router knows the current keyspaces.
 const confirmationLifetime = 4 * probeInterval
 
+const renewalPollInterval = 5 * time.Millisecond
+
 const (
 	errUnconfirmedRoutes protocol.Error = "LOADING no node has confirmed which sites may get the command's keys"
 	errKeyspacesChanged  protocol.Error = "TRYAGAIN the keyspaces have changed since the start of the command"
@@ -76,6 +78,23 @@ func (r *Router) WaitForConfirmation(ctx context.Context) {
 	case <-r.hasConfirmation:
 	case <-r.hasSurvey:
 	case <-ctx.Done():
+	}
+}
+
+// IsRenewalPending reports whether the confirmation had lapsed at time t although no probe has failed, as after a pause of this process.
+func (r *Router) IsRenewalPending(t time.Time) bool {
+	if int64(t.Sub(clockOrigin)) < r.confirmedUntil.Load() {
+		return false
+	}
+	return slices.ContainsFunc(r.listSitesInUse(), func(s *site) bool {
+		return slices.ContainsFunc(s.table.Load().nodes, func(n *Node) bool { return n.probe.isConfirming.Load() })
+	})
+}
+
+// WaitForRenewal returns once IsRenewalPending is false for the current time, or at deadline.
+func (r *Router) WaitForRenewal(deadline time.Time) {
+	for now := time.Now(); now.Before(deadline) && r.ctx.Err() == nil && r.IsRenewalPending(now); now = time.Now() {
+		time.Sleep(renewalPollInterval)
 	}
 }
 
