@@ -69,6 +69,8 @@ type evaluation struct {
 	request        *Request // Nil for a script that a connection runs on its own records.
 	scriptCost     ScriptCost
 	hasDeniedWrite bool
+	// compilations keeps the evaluation from compiling a source twice. The cache has no invalid script, and evicts valid ones.
+	compilations []compilation
 	// scriptExpiryKeyIndexes lists the keys for which a script has given a relative expiration time.
 	scriptExpiryKeyIndexes []int
 	// If isShort is set, a script that exceeds MaxShortScriptStepCount or is not compiled sets isIncomplete, which invalidates reply.

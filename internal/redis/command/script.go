@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -104,8 +105,8 @@ func evaluateScript(e *evaluation, o *operation) error {
 }
 
 func (e *evaluation) compileScript(source []byte) (*script.Script, error) {
-	if pinned := e.request.findCompilation(source); pinned != nil {
-		return pinned.script, pinned.err
+	if known := cmp.Or(findCompilation(e.request.compilations, source), findCompilation(e.compilations, source)); known != nil {
+		return known.script, known.err
 	}
 	cache := e.request.getScriptCache()
 	if compiled := cache.GetScript(script.ComputeSHA(source)); compiled != nil {
@@ -116,7 +117,7 @@ func (e *evaluation) compileScript(source []byte) (*script.Script, error) {
 		return nil, errNoScript
 	}
 	compiled, err := cache.LoadScript(source)
-	if err != nil {
+	if e.compilations = append(e.compilations, compilation{source, compiled, err}); err != nil {
 		e.scriptCost.CompileStepCount = max(e.scriptCost.CompileStepCount, script.MaxStepCount) // An upper bound is enough, because origins refuse most of these.
 		return nil, err
 	}

@@ -21,9 +21,9 @@ func (r *Request) getScriptCache() *script.Cache {
 	return r.Scripts
 }
 
-func (r *Request) findCompilation(source []byte) *compilation {
-	if index := slices.IndexFunc(r.compilations, func(c compilation) bool { return bytes.Equal(c.source, source) }); index >= 0 {
-		return &r.compilations[index]
+func findCompilation(compilations []compilation, source []byte) *compilation {
+	if index := slices.IndexFunc(compilations, func(c compilation) bool { return bytes.Equal(c.source, source) }); index >= 0 {
+		return &compilations[index]
 	}
 	return nil
 }
@@ -34,7 +34,7 @@ func (r *Request) PinScripts(mayCompile bool) *Request {
 	pinned, cache, unpinnedSize := r, r.getScriptCache(), 0
 	for index := range r.operations {
 		o := &r.operations[index]
-		if o.spec.Flags&FlagScript == 0 || pinned.findCompilation(o.arguments[scriptSourceIndex]) != nil {
+		if o.spec.Flags&FlagScript == 0 || findCompilation(pinned.compilations, o.arguments[scriptSourceIndex]) != nil {
 			continue
 		}
 		next := compilation{source: o.arguments[scriptSourceIndex]}
