@@ -1,14 +1,27 @@
 package command
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasekv/leasekv/internal/redis/hashvalue"
+	"github.com/leasekv/leasekv/internal/redis/script"
 	"github.com/leasekv/leasekv/internal/storage"
 )
+
+// buildHashRecords returns one hash whose field names are namePrefix and 8 digits.
+func buildHashRecords(fieldCount int, namePrefix string, valueSize int) []storage.Record {
+	fields := make([]hashvalue.Field, fieldCount)
+	for index := range fields {
+		fields[index] = hashvalue.Field{Name: fmt.Appendf(nil, "%s%08d", namePrefix, index), Value: make([]byte, valueSize)}
+	}
+	return []storage.Record{{Exists: true, Encoding: storage.PlainHash, Value: hashvalue.Build(fields)}}
+}
 
 func TestTransactionCompilesInvalidScriptOnce(t *testing.T) {
 	countAllocations := func(callCount int) float64 {
@@ -20,4 +33,35 @@ func TestTransactionCompilesInvalidScriptOnce(t *testing.T) {
 		})
 	}
 	require.Less(t, countAllocations(10), 2*countAllocations(1))
+}
+
+func TestScriptWithSmallReadOfLargeValueIsShort(t *testing.T) {
+	hash, text := buildHashRecords(600, "f", 1000), []storage.Record{{Exists: true, Value: make([]byte, MaxValueSize)}}
+	for _, c := range []struct {
+		call    string
+		records []storage.Record
+		isShort bool
+	}{
+		{"'HMGET', 'a', 'f00000001', 'f00000002', 'absent'", hash, true},
+		{"'HMGET', 'a'" + strings.Repeat(", 'f00000001'", 10), buildHashRecords(600, "f", 25), true},
+		{"'HGET', 'a', 'f00000001'", hash, true},
+		{"'HEXISTS', 'a', 'f00000001'", hash, true},
+		{"'HSTRLEN', 'a', 'f00000001'", hash, true},
+		{"'HLEN', 'a'", hash, true},
+		{"'STRLEN', 'a'", text, true},
+		{"'TYPE', 'a'", text, true},
+		{"'PTTL', 'a'", text, true},
+		{"'EXISTS', 'a'", text, true},
+		{"'GETRANGE', 'a', 5, 9", text, true},
+		{"'GETRANGE', 'a', 5, -1", text, false},
+		{"'HMGET', 'a'" + strings.Repeat(", 'f00000001'", 10), buildHashRecords(2, "f", 30_000), false},
+		{"'HGET', 'a', 'f00000001'", buildHashRecords(2, "f", 300_000), false},
+		{"'HGETALL', 'a'", hash, false},
+		{"'GET', 'a'", text, false},
+	} {
+		request := parseScriptCommand(t, "EVAL_RO SOURCE 1 a", "redis.call("+c.call+") return 1")
+		request.Scripts = new(script.Cache)
+		require.Equal(t, ":1\r\n", string(request.Evaluate(c.records, testTime).Reply), c.call)
+		assert.Equal(t, c.isShort, request.EvaluateShortRead(c.records, testTime) != nil, c.call)
+	}
 }

@@ -35,6 +35,26 @@ func (s *Spec) getRepeatedSize(arguments [][]byte, record *storage.Record) int {
 	return max(size, len(record.Value))
 }
 
+// estimateReplySize returns an upper bound of the bytes that a read's reply has from record's value. It looks up
+// fields only if the size of the value gives no bound within maxSize.
+func (s *Spec) estimateReplySize(arguments [][]byte, record *storage.Record, maxSize int) int {
+	size := len(record.Value)
+	switch s.Name {
+	case "exists", "strlen", "type", "memory", "ttl", "pttl", "expiretime", "pexpiretime", "hexists", "hstrlen", "hlen":
+		return 0
+	case "getrange", "substr":
+		start, last, _ := parseSubstringOffsets(arguments)
+		return len(getSubstring(record.Value, start, last))
+	case "hget", "hmget":
+		if size *= s.countRepeats(arguments); size > maxSize && record.Encoding == storage.PlainHash {
+			return measureFieldValues(record.Value, arguments[2:])
+		}
+		return size
+	default:
+		return s.getRepeatedSize(arguments, record)
+	}
+}
+
 // MayRepeatLargeValue reports whether the reply of a read may exceed maxRepeatedSize by repeating fields of its first key.
 func (s *Spec) MayRepeatLargeValue(arguments [][]byte, records []storage.Record) bool {
 	return s.Flags&flagHash != 0 && s.getRepeatedSize(arguments, &records[0]) > maxRepeatedSize

@@ -21,7 +21,8 @@ const (
 	// fieldStepCount is for each field of a hash that a command validates or iterates over, and drawStepCount for each that HRANDFIELD draws without repeats.
 	fieldStepCount, drawStepCount = 2, 10
 	// maxScriptReadSize is more than a script has steps for. It is checked before the reply is built.
-	maxScriptReadSize = script.MaxStepCount * script.BytesPerStep
+	maxScriptReadSize      = script.MaxStepCount * script.BytesPerStep
+	maxShortScriptReadSize = MaxShortScriptStepCount * script.BytesPerStep
 	// maxLinearSearchKeyCount is the number of declared keys above which a map finds them.
 	maxLinearSearchKeyCount = 8
 
@@ -172,20 +173,20 @@ func (h *scriptHost) findKeyIndex(key []byte) (keyIndex int, isDeclared bool) {
 
 // runRead refuses a read whose cost alone exceeds the script's limit, instead of running it first.
 func (h *scriptHost) runRead(o *operation) error {
-	records, size := h.records[:0], 0
+	records, size, maxSize := h.records[:0], 0, maxScriptReadSize
+	if h.isShort {
+		maxSize = maxShortScriptReadSize
+	}
 	for _, keyIndex := range o.keyIndexes {
 		record := &h.states[keyIndex].Record
-		records, size = append(records, *record), size+o.spec.getRepeatedSize(o.arguments, record)
+		records, size = append(records, *record), size+o.spec.estimateReplySize(o.arguments, record, maxSize)
 	}
 	defer clear(records)
 	if len(records) <= MaxKeyCount {
 		h.records = records
 	}
-	maxSize, work := maxScriptReadSize, o.workPerValueByte*len(records[0].Value)+o.countFieldSteps(&records[0])*workPerStep
-	if h.isShort {
-		maxSize = MaxShortScriptStepCount * script.BytesPerStep
-	}
-	if size += work / workPerStep * script.BytesPerStep; size > maxSize && o.spec.Name != "exists" {
+	work := o.workPerValueByte*len(records[0].Value)+o.countFieldSteps(&records[0])*workPerStep
+	if size += work / workPerStep * script.BytesPerStep; size > maxSize {
 		h.isIncomplete = h.isShort
 		return protocol.NewLimitError("size of the data that the script reads", size, maxSize)
 	}

@@ -24,10 +24,15 @@ func readSubstring(reply []byte, _ int, arguments [][]byte, records []storage.Re
 	if err != nil {
 		return AppendError(reply, err)
 	}
+	return AppendBulk(reply, getSubstring(records[0].Value, start, last))
+}
+
+// getSubstring counts negative offsets from the end of value.
+func getSubstring(value []byte, start, last int64) []byte {
 	if start < 0 && start > last {
-		return AppendBulk(reply, "")
+		return nil
 	}
-	size := int64(len(records[0].Value))
+	size := int64(len(value))
 	resolveOffset := func(offset int64) int64 {
 		if offset < 0 {
 			return max(size+offset, 0)
@@ -35,7 +40,7 @@ func readSubstring(reply []byte, _ int, arguments [][]byte, records []storage.Re
 		return offset
 	}
 	end := min(resolveOffset(last), size-1) + 1
-	return AppendBulk(reply, records[0].Value[min(resolveOffset(start), end):end])
+	return value[min(resolveOffset(start), end):end]
 }
 
 func evaluateAppend(e *evaluation, o *operation) error {
