@@ -65,3 +65,25 @@ func TestScriptWithSmallReadOfLargeValueIsShort(t *testing.T) {
 		assert.Equal(t, c.isShort, request.EvaluateShortRead(c.records, testTime) != nil, c.call)
 	}
 }
+
+func TestFieldScanHasOneReplyOnEveryPath(t *testing.T) {
+	ledger := buildHashRecords(3000, "2027-01-10:purchase:", 100)
+	for pattern, records := range map[string][]storage.Record{
+		"2027-01-10:purchase:0000001*": ledger,
+		"*" + strings.Repeat("b", 500): buildHashRecords(32, strings.Repeat("a", 990), 1), // Its work exceeds maxWork.
+	} {
+		read := parseLine(t, "HSCAN a 0 MATCH "+pattern)
+		logged, err := NewLoggedRead(read)
+		require.NoError(t, err)
+		assert.Equal(t, string(read.Evaluate(records, testTime).Reply), string(logged.ConvertReply(logged.Evaluate(records, testTime).Reply)))
+		assert.False(t, CanCombineReads([]*Request{read, read}), "the matches would share maxWork")
+	}
+	request := parseScriptCommand(t, "EVAL_RO SOURCE 1 a", "return #redis.call('HSCAN', 'a', 0, 'MATCH', '2027-01-10:purchase:0000001*')[2]")
+	assert.Equal(t, ":20\r\n", string(request.Evaluate(ledger, testTime).Reply))
+}
+
+func TestWorkLimitBoundsPatternMatchesOfTransaction(t *testing.T) {
+	request, err := ParseTransaction(2, nil, slices.Repeat([][][]byte{splitArguments("HSCAN a 0 MATCH *" + strings.Repeat("b", 500))}, 2))
+	require.NoError(t, err)
+	require.Equal(t, AppendError(nil, errTooMuchWork), request.Evaluate(buildHashRecords(32, strings.Repeat("a", 990), 1), testTime).Reply)
+}

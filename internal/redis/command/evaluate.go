@@ -140,7 +140,7 @@ func (e *evaluation) evaluateRequest(r *Request, records []storage.Record) Outco
 		e.reply = AppendArrayHeader(nil, len(r.operations))
 	}
 	for index := range r.operations {
-		if e.work > maxWork {
+		if e.work > maxWork && !r.endsLoggedRead(index) {
 			return expiries.replaceReply(AppendError(nil, errTooMuchWork))
 		}
 		if err := e.execute(&r.operations[index]); err != nil {
@@ -193,7 +193,7 @@ func (e *evaluation) runCommand(o *operation) error {
 			records[index].Version = max(records[index].Version, e.entryIndex)
 		}
 	}
-	e.work += o.workPerValueByte * len(records[0].Value)
+	e.work += o.estimateMatchWork(&records[0])
 	e.reply = o.spec.read(e.reply, e.protocol, o.arguments, records, e.now)
 	return nil
 }

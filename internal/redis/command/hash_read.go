@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -216,10 +217,27 @@ func parseFieldScanOptions(options [][]byte) (pattern []byte, parts fieldParts, 
 // parseFieldScan accepts invalid options, which Valkey ignores for an absent key.
 func parseFieldScan(o *operation) error {
 	if pattern, _, err := parseFieldScanOptions(o.arguments[3:]); err == nil {
-		o.workPerValueByte = matchWork * (1 + len(pattern))
+		o.pattern = pattern
 	}
 	_, err := ParseCursor(o.arguments[2])
 	return err
+}
+
+// estimateMatchWork returns an upper bound of the work of matching the operation's pattern against the field names of record.
+// A match repeats only the part of the pattern from its first '*' on, at most once for each byte of a name.
+func (o *operation) estimateMatchWork(record *storage.Record) int {
+	if o.pattern == nil || record.Encoding != storage.PlainHash {
+		return 0
+	}
+	hash, repeatedSize, cost := hashvalue.Hash(record.Value), 0, 0
+	if starIndex := bytes.IndexByte(o.pattern, '*'); starIndex >= 0 {
+		repeatedSize = len(o.pattern) - starIndex
+	}
+	for index := range hash.CountFields() {
+		name, _ := hash.GetField(index)
+		cost += 1 + len(o.pattern) + repeatedSize*len(name)
+	}
+	return matchWork * min(cost, maxMatchCost)
 }
 
 // readFieldScan returns all fields in one page, as Valkey does for a small hash.

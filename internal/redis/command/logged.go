@@ -15,13 +15,22 @@ func NewLoggedRead(read *Request) (*Request, error) {
 	for index := range read.operations {
 		commands = append(commands, read.operations[index].arguments)
 	}
-	// No deadline is before zero, so GT never holds.
-	commands = append(commands, [][]byte{[]byte("expireat"), read.Keys[0], []byte("0"), []byte("GT")})
+	commands = append(commands, buildNoChangeCommand(read.Keys[0]))
 	logged, err := ParseTransaction(read.protocol, nil, commands)
 	if err == nil {
 		logged.isLoggedRead, logged.isSingleCommand, logged.Scripts = true, read.kind == kindSingle, read.Scripts
 	}
 	return logged, err
+}
+
+// buildNoChangeCommand returns a write without effect: no expiration time is before zero, so GT never holds.
+func buildNoChangeCommand(key []byte) [][]byte {
+	return [][]byte{[]byte("expireat"), key, []byte("0"), []byte("GT")}
+}
+
+// endsLoggedRead reports whether NewLoggedRead may have appended the operation at index. The wire form has no isLoggedRead.
+func (r *Request) endsLoggedRead(index int) bool {
+	return index == len(r.operations)-1 && len(r.Keys) > 0 && slices.EqualFunc(r.operations[index].arguments, buildNoChangeCommand(r.Keys[0]), bytes.Equal)
 }
 
 // ConvertReply returns what the client gets for reply, which answers the wire form of a request that this node parsed.

@@ -11,8 +11,8 @@ import (
 // options holds the parsed arguments of every write command.
 type options struct {
 	isBlind bool
-	// workPerValueByte is the work of a read for each byte of its value.
-	workPerValueByte int
+	// pattern is the option MATCH of HSCAN, or nil.
+	pattern []byte
 	// validatedFieldCount is an upper bound of the fields that the parser has checked, and distinctFieldCount is a positive count of HRANDFIELD.
 	validatedFieldCount, distinctFieldCount int32
 

@@ -185,8 +185,13 @@ func (h *scriptHost) runRead(o *operation) error {
 	if len(records) <= MaxKeyCount {
 		h.records = records
 	}
-	work := o.workPerValueByte*len(records[0].Value)+o.countFieldSteps(&records[0])*workPerStep
-	if size += work / workPerStep * script.BytesPerStep; size > maxSize {
+	work := o.countFieldSteps(&records[0]) * workPerStep
+	if size += work / workPerStep * script.BytesPerStep; size <= maxSize && o.pattern != nil {
+		h.work += work // The estimate iterates over the fields, even if the read is then refused.
+		work = o.estimateMatchWork(&records[0])
+		size += work / workPerStep * script.BytesPerStep
+	}
+	if size > maxSize {
 		h.isIncomplete = h.isShort
 		return protocol.NewLimitError("size of the data that the script reads", size, maxSize)
 	}

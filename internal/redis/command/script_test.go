@@ -169,6 +169,7 @@ func TestScriptIsChargedForEachFieldOfWholeHash(t *testing.T) {
 	for call, minStepsPerField := range map[string]int{
 		"'SETHASH', KEYS[1], ARGV[1], 'invalid'":             fieldStepCount,
 		"'SETHASH', KEYS[1], ARGV[1]":                        fieldStepCount,
+		"'HSCAN', KEYS[1], 0, 'MATCH', ('*'):rep(1000)":      fieldStepCount, // Its match exceeds the step limit.
 		"'HSCAN', KEYS[1], 0, 'MATCH', ''":                   fieldStepCount,
 		fmt.Sprintf("'HRANDFIELD', KEYS[1], %d", fieldCount): drawStepCount + 3, // The reply's elements cost at least 3.
 	} {
