@@ -215,7 +215,7 @@ func newEngine(options Options, stored storedRanges) (*Engine, error) {
 	}
 	e.holder.OmitsPauseMargin = options.OmitsPauseMargin
 	e.applySettings(cmp.Or(options.Settings, new(settings.Settings)))
-	e.origin.forwards, e.origin.uncertainWrites = map[uint64]*operation{}, map[rangelog.KeyHash]uncertainWrite{}
+	e.origin.forwards, e.origin.uncertainWrites = map[uint64]*operation{}, map[orderScope]uncertainWrite{}
 	e.leases.maxRoundTrip = e.timing.GetMaxRoundTrip() / 2 // Until it is measured.
 	e.keys.activity = policy.NewKeyActivity(options.MemoryBytes / 32)
 	e.clock.quorum = clockquorum.NewEstimator(e.getPathAsymmetry)

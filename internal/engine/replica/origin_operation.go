@@ -110,7 +110,7 @@ type originState struct {
 	forwardList    []*operation
 	// receivedForwards has the writes in progress whose deadline their sender may renew.
 	receivedForwards map[rangelog.RequestID]*operation
-	uncertainWrites  map[rangelog.KeyHash]uncertainWrite
+	uncertainWrites  map[orderScope]uncertainWrite
 	// remotelyQueuedCounts counts the operations with isQueuedRemotely.
 	remotelyQueuedCounts map[streamID]int
 	forwardRefusals      recentMap[forwardPath, forwardRefusal]

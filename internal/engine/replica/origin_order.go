@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -13,13 +14,33 @@ import (
 var replyDeadlinePassed = command.EncodeTryAgain("timeout before the command was sent to the leader")
 
 // uncertainWrite is an abandoned write that may still take effect. Only its own path keeps later writes behind it, so
-// other paths are closed to its keys until its deadline. If it has none, they are closed for as long as a
-// command that was pipelined behind it can still be waiting.
+// other paths are closed to its keys, and to the pipelined writes of its connection and slot, until its deadline. If it has none,
+// they are closed for as long as a command that was pipelined behind it can still be waiting.
 type uncertainWrite struct {
 	path     *peer
 	sequence uint64           // Of the first such write.
 	priority command.Priority // The lowest of such writes.
 	until    clock.Instant    // In running time.
+}
+
+// orderScope identifies writes that take effect in order: those of a key, or those of a connection and slot. One field is zero.
+type orderScope struct {
+	key    rangelog.KeyHash
+	stream streamID
+}
+
+// iterateOrderScopes yields the scopes of the keys of op, and with includesStream that of its connection, if it has one.
+func (op *operation) iterateOrderScopes(includesStream bool) iter.Seq[orderScope] {
+	return func(yield func(orderScope) bool) {
+		for _, key := range op.request.Keys {
+			if !yield(orderScope{key: rangelog.HashKey(key)}) {
+				return
+			}
+		}
+		if includesStream && (op.sender != nil || op.request.QueueObserver != nil) {
+			yield(orderScope{stream: op.getStreamID(command.PipelinedPriority)})
+		}
+	}
 }
 
 func (op *operation) recordUncertainWrite() {
@@ -34,19 +55,33 @@ func (op *operation) recordUncertainWrite() {
 	if op.isPinned {
 		r.uncertainPath = nil // The path has failed twice. Otherwise its timeouts would renew the pin for ever.
 	}
-	for _, key := range op.request.Keys {
+	for scope := range op.iterateOrderScopes(true) {
 		added := uncertainWrite{path: op.path, sequence: op.sequence, priority: op.request.Priority, until: e.getRunningTime().Add(duration)}
-		if earlier, isFound := e.findUncertainWrite(key); isFound {
+		if earlier, isFound := e.findUncertainWrite(scope); isFound {
 			added.sequence, added.until = min(added.sequence, earlier.sequence), max(added.until, earlier.until)
 			added.priority = getLowerPriority(added.priority, earlier.priority)
 		}
-		e.origin.uncertainWrites[rangelog.HashKey(key)] = added
+		e.origin.uncertainWrites[scope] = added
 	}
 }
 
-func (e *Engine) findUncertainWrite(key []byte) (_ uncertainWrite, isFound bool) {
-	write, isFound := e.origin.uncertainWrites[rangelog.HashKey(key)]
+func (e *Engine) findUncertainWrite(scope orderScope) (_ uncertainWrite, isFound bool) {
+	write, isFound := e.origin.uncertainWrites[scope]
 	return write, isFound && e.getRunningTime() <= write.until
+}
+
+// listUncertainPredecessors returns the uncertain writes that op must not overtake.
+func (op *operation) listUncertainPredecessors() (predecessors []uncertainWrite) {
+	e := op.replica.engine
+	if len(e.origin.uncertainWrites) == 0 || !op.needsEntry {
+		return nil
+	}
+	for scope := range op.iterateOrderScopes(!op.isUnpipelined) {
+		if earlier, isFound := e.findUncertainWrite(scope); isFound {
+			predecessors = append(predecessors, earlier)
+		}
+	}
+	return predecessors
 }
 
 func getLowerPriority(first, second command.Priority) command.Priority {
@@ -54,11 +89,7 @@ func getLowerPriority(first, second command.Priority) command.Priority {
 	return order[max(slices.Index(order, first), slices.Index(order, second))]
 }
 
-func (op *operation) followsUncertainWrite() bool {
-	e := op.replica.engine
-	isUncertain := func(key []byte) bool { _, isFound := e.findUncertainWrite(key); return isFound }
-	return op.needsEntry && len(e.origin.uncertainWrites) > 0 && slices.ContainsFunc(op.request.Keys, isUncertain)
-}
+func (op *operation) followsUncertainWrite() bool { return len(op.listUncertainPredecessors()) > 0 }
 
 // encodeForwardPriority marks a write as pipelined if it must follow an uncertain one of its keys. The target then keeps it
 // behind the earlier forwards of its slot.
@@ -106,12 +137,10 @@ func (op *operation) enterPath(path *peer) bool {
 		op.finish(replyPredecessorRefused, message.Refused)
 		return false
 	}
-	if len(e.origin.uncertainWrites) > 0 && !op.request.IsReadOnly {
-		for _, key := range op.request.Keys {
-			if earlier, isFound := e.findUncertainWrite(key); isFound && op.mayOvertake(earlier, path) {
-				op.finish(command.EncodeTryAgain("an earlier write of the key may still be in progress at another node"), message.Refused)
-				return false
-			}
+	for _, earlier := range op.listUncertainPredecessors() {
+		if !op.request.IsReadOnly && op.mayOvertake(earlier, path) {
+			op.finish(command.EncodeTryAgain("an earlier write of the key, or of this connection and slot, may still be in progress at another node"), message.Refused)
+			return false
 		}
 	}
 	op.path, op.isPinned = path, path == op.replica.getPinnedPath()
@@ -125,10 +154,8 @@ func (op *operation) getOldestPredecessor() uint64 {
 		return op.sequence
 	}
 	sequence := op.replica.forwardedWrites[0].sequence
-	for _, key := range op.request.Keys {
-		if earlier, isFound := op.replica.engine.findUncertainWrite(key); isFound {
-			sequence = min(sequence, earlier.sequence)
-		}
+	for _, earlier := range op.listUncertainPredecessors() {
+		sequence = min(sequence, earlier.sequence)
 	}
 	return sequence
 }
@@ -147,5 +174,5 @@ func (e *Engine) pruneWriteHistory() {
 	e.origin.forwardRefusals.dropOldEntries(e.clock.now)
 	e.leadership.replacedExpirations.dropOldEntries(e.clock.now)
 	e.origin.refusedIndexes.dropOldEntries(e.clock.now)
-	maps.DeleteFunc(e.origin.uncertainWrites, func(_ rangelog.KeyHash, write uncertainWrite) bool { return e.getRunningTime() > write.until })
+	maps.DeleteFunc(e.origin.uncertainWrites, func(_ orderScope, write uncertainWrite) bool { return e.getRunningTime() > write.until })
 }

@@ -77,7 +77,7 @@ func TestWriteWithoutDeadlineOrdersForwardsUntilAfterItsLatestReply(t *testing.T
 	c.runFor(2*clientTimeout - time.Second)
 	require.EqualValues(t, command.PipelinedPriority, newWrite(command.UnpipelinedPriority).encodeForwardPriority())
 	require.True(t, newWrite(command.UnpipelinedPriority).getForwardedSubmission().FollowsLowerPriorities)
-	earlier, _ := e.findUncertainWrite(abandoned.request.Keys[0])
+	earlier := abandoned.listUncertainPredecessors()[0]
 	require.False(t, newWrite(command.PipelinedPriority).mayOvertake(earlier, abandoned.path))
 	cluster := e.cluster
 	e.cluster = cluster.WithClusterVersion(topology.ClusterVersion9)

@@ -165,6 +165,7 @@ var mutations = []mutation{
 	{"r5-new-leader-continues-refused-sequence", "engine/replica/write_sequence.go", "submission.IsPredecessorRefused &&", "false &&"},
 	{"r5-expired-proposal-interrupts-no-sequence", "engine/replica/write_sequence.go", "age <= 2*writeTimeout", "false"},
 	{"r5-refusal-in-sequence-is-not-logged", "engine/replica/write_sequence.go", "if p.request.Position.ID == 0 {", "if true {"},
+	{"r5-write-overtakes-uncertain-write-of-slot", "engine/replica/origin_order.go", "op.iterateOrderScopes(!op.isUnpipelined)", "op.iterateOrderScopes(false)"},
 	{"r5-origin-continues-refused-sequence", "engine/replica/origin_order.go", "e.isPredecessorRefused(op.request)", "false"},
 	{"r5-leader-continues-refused-sequence", "engine/replica/leader_proposal_budget.go", " || e.isPredecessorRefused(p.request)", ""},
 	{"refused-forward-is-not-repeated", "engine/replica/origin_forward_refusal.go", "op.refusal != nil || !e.canBypassRefusal(reply)", "true"},

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -86,6 +88,29 @@ var writeOrderScenarios = []scenario{
 		if duration := s.overwriteUncertainWrite(abandoned, neighbor).returnedAt - pausedAt; duration > s.leasePeriod {
 			s.failf("availability", "the key's next write ends %v after the pause, expected at most %v", duration, s.leasePeriod)
 		}
+	}},
+	{"uncertain-forward-precedes-later-write-of-slot", 3, 1, addNeighbor, func(s *simulation) {
+		holder, neighbor := s.getHolderAndNeighbor()
+		submitWrite := func(connection command.QueueObserver, line string) (reply *string) {
+			request, err := command.Parse(2, bytes.Fields(fmt.Appendf(nil, line, s.slots[0].keys[0].name)))
+			s.requireNoError(err)
+			request.QueueObserver = connection
+			return s.submitRequest(neighbor, request, command.PipelinedPriority)
+		}
+		s.stallMessages(s.leasePeriod*2/5, nodeIDs{holder}, nodeIDs{1, 2, 3}, transport.RequestChannel)
+		first := submitWrite(soleConnection{}, "SET %s:first 1")
+		s.runFor(50 * time.Millisecond)
+		s.pauseProcess(s.getNode(holder).process, longDelay)
+		s.runFor(s.leasePeriod / 5)
+		second, unrelated := submitWrite(soleConnection{}, "INCR %s:second"), submitWrite(nil, "INCR %s:unrelated")
+		s.runFor(answerTimeout)
+		if !strings.HasPrefix(*first, "-UNCERTAIN") {
+			s.failf("precondition", "the reply to the first write is %q, expected UNCERTAIN", *first)
+		}
+		if !strings.HasPrefix(*second, "-TRYAGAIN") {
+			s.failf("wrong-reply", "the reply to the write after an uncertain one of its connection and slot is %q, expected TRYAGAIN", *second)
+		}
+		s.requireRawReplies([]*string{unrelated, submitWrite(soleConnection{}, "INCR %s:second")}, ":1\r\n", ":1\r\n")
 	}},
 	{"slow-forward-is-renewed", 3, 1, addNeighbor, func(s *simulation) {
 		holder, neighbor := s.getHolderAndNeighbor()
