@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
@@ -47,8 +48,10 @@ func TestBulkAttributeSelectsBulkModeUnlessTheClientOverridesIt(t *testing.T) {
 
 func TestBulkModeRunsRepeatedKeysInOrderDespiteRefusals(t *testing.T) {
 	formats := []string{"INCR {a}%d", "SET {a}%d 7", "GET {a}%d", "EXPIRE {a}%d 60", "TTL {a}%d", "DEL {a}%d b", "INCR b%d", "MGET {a}0 {a}%d b", "SET b %d"}
-	for seed := range uint64(8) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for testIndex := range uint64(16) {
+		// Before cluster version 10, a node refuses each write by itself.
+		seed, refusesSuccessors := testIndex/2, testIndex%2 == 0
+		t.Run(fmt.Sprint(seed, refusesSuccessors), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
 			reference := startSite(t, Options{}).dialServer(t, 0)
@@ -61,13 +64,15 @@ func TestBulkModeRunsRepeatedKeysInOrderDespiteRefusals(t *testing.T) {
 				commands, expectedReplies = append(commands, text), append(expectedReplies, reference.runCommand("%s", text))
 			}
 			site := startSite(t, Options{AnswerTimeout: testTimeout, MaxPipelineDepth: 200})
-			site.holdRequests()
+			if site.holdRequests(); !refusesSuccessors {
+				site.laterCluster.Store(site.cluster.WithClusterVersion(topology.ClusterVersion9))
+			}
 			go func() {
 				isRefused := map[uint64]bool{} // By sequence.
 				for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
 					site.answerHeldRequests(func(s submission) {
 						if id := s.request.Position.ID; !s.request.IsReadOnly && (isRefused[id] || random.IntN(3) == 0) {
-							isRefused[id] = true
+							isRefused[id] = refusesSuccessors
 							s.done(command.EncodeTryAgain("overloaded"), false)
 						} else {
 							site.completeRequests(s)

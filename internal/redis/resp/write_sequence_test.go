@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -60,6 +62,47 @@ func TestRefusedWritesOfASlotAreSubmittedAgainInOrder(t *testing.T) {
 	require.Equal(t, command.SequencePosition{ID: writes[0].request.Position.ID, Index: 3}, writes[2].request.Position)
 	require.Equal(t, refused[0].request.ArrivedAt, writes[0].request.ArrivedAt)
 	client.expectReplies("+OK", "+OK", "+OK")
+}
+
+// A node can miss the refusal of an earlier write of a sequence. The connection alone must then keep the order.
+func TestBulkModeKeepsTheOrderOfASlotDespiteIndependentRefusals(t *testing.T) {
+	const writeCount = 300
+	site := startSite(t, Options{AnswerTimeout: testTimeout, MaxPipelineDepth: 50})
+	site.holdRequests()
+	random, appliedKeys := rand.New(rand.NewPCG(1, 0)), make(chan string, 2*writeCount)
+	var commands []string
+	for index := range writeCount {
+		if commands = append(commands, fmt.Sprintf("SET {a}%03d 1", index)); random.IntN(3) == 0 {
+			commands = append(commands, "SET b 1") // It ends the batch.
+		}
+	}
+	go func() {
+		replies := [][]byte{command.EncodeTryAgain("test"), []byte("-OOM test\r\n"), []byte("-ERR test\r\n")}
+		for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
+			site.answerHeldRequests(func(s submission) {
+				isTested := s.request.Keys[0][0] == '{'
+				if choice := random.IntN(2 * len(replies)); isTested && choice < len(replies) {
+					s.done(replies[choice], false)
+					return
+				}
+				for index := 0; isTested && index < len(s.request.Keys); index++ {
+					appliedKeys <- string(s.request.Keys[index])
+				}
+				site.completeRequests(s)
+			})
+		}
+	}()
+	client := site.dialInBulkMode(t)
+	client.sendCommands(commands...)
+	var expectedKeys, keys []string
+	for _, text := range commands {
+		if key := strings.Fields(text)[1]; client.readReply() == "+OK" && key != "b" {
+			expectedKeys, keys = append(expectedKeys, key), append(keys, <-appliedKeys)
+		}
+	}
+	require.NotEmpty(t, keys)
+	require.Equal(t, expectedKeys, keys)
+	require.Empty(t, appliedKeys)
 }
 
 func TestLateRenewalIsNotSubmittedAgain(t *testing.T) {
