@@ -44,6 +44,7 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return fmt.Errorf("nothing was written: %w", err)
 	}
+	defer checkpoint.releaseLock()
 	outcomeOutput := output
 	if c.IsJSON {
 		outcomeOutput = os.Stderr

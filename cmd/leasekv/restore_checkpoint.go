@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/disk"
@@ -42,25 +43,31 @@ type restoreCheckpoint struct {
 	// This run uses pendingPath meanwhile.
 	hasOtherRestore bool
 	pendingPath     string
+	// lock is held while this run uses the common default path, whose file may not name its keys yet. It may be nil.
+	lock *os.File
 }
 
 // pendingInfix is between the default path and the creation time in a pendingPath.
 const pendingInfix = ".pending-"
 
-// openCheckpoint returns the checkpoint of the run that this one continues, or else one without a cursor.
-func (c *restoreCommand) openCheckpoint(clusterID uint64, keyspace string, loadBackupKeys func() (backup.KeySelection, error)) (*restoreCheckpoint, error) {
+// openCheckpoint returns the checkpoint of the run that this one continues, or else one without a cursor. The caller calls releaseLock.
+func (c *restoreCommand) openCheckpoint(clusterID uint64, keyspace string, loadBackupKeys func() (backup.KeySelection, error)) (_ *restoreCheckpoint, err error) {
 	requested := &restoreSelection{Match: []byte(c.Match), IsLatest: c.Time.IsZero()}
 	if !requested.IsLatest {
 		requested.Time = changestream.Time(c.Time.UnixMilli())
 	}
 	checkpoint := &restoreCheckpoint{cursorFile: cursorFile{Restore: requested}, path: c.CheckpointPath, isDefault: c.CheckpointPath == ""}
+	defer func() {
+		if err != nil || c.IsDryRun {
+			checkpoint.releaseLock()
+		}
+	}()
 	if checkpoint.isDefault {
-		var err error
 		if checkpoint.path, err = createDefaultCheckpointPath(clusterID, keyspace, c.Match); err != nil {
 			printWarning(fmt.Sprintf("without --checkpoint-file, a repeated run will undo the writes that this one skips: %v", err))
 			return checkpoint, nil
 		}
-		if checkpoint.path, err = selectDefaultPath(checkpoint.path, loadBackupKeys); err != nil {
+		if err = checkpoint.selectDefaultPath(loadBackupKeys); err != nil {
 			return nil, err
 		}
 	}
@@ -132,24 +139,51 @@ func createDefaultCheckpointPath(clusterID uint64, keyspace, match string) (stri
 	return filepath.Join(directory, fmt.Sprintf("restore-%s%s-%x.json", keyspace, topology.FormatID(clusterID), matchHash[:8])), nil
 }
 
-// selectDefaultPath returns a file of its own for a backup whose keys differ from those of the unfinished restore at
-// commonPath, as another --match has. Unless a restore is unfinished, nothing is read before the start is recorded.
-func selectDefaultPath(commonPath string, loadBackupKeys func() (backup.KeySelection, error)) (string, error) {
-	directory, stem := filepath.Split(strings.TrimSuffix(commonPath, ".json"))
-	if names, err := fs.Glob(os.DirFS(directory), stem+"*.json"); err != nil || len(names) == 0 {
-		return commonPath, err
+// selectDefaultPath replaces the common path by one of its own for a backup whose keys may differ from those of the
+// restore that has the former, as another --match has. Unless a restore is unfinished, nothing is read before the start is recorded.
+func (c *restoreCheckpoint) selectDefaultPath(loadBackupKeys func() (backup.KeySelection, error)) error {
+	directory, stem := filepath.Split(strings.TrimSuffix(c.path, ".json"))
+	isInUse := c.acquireLock(directory + stem + ".lock")
+	if names, err := fs.Glob(os.DirFS(directory), stem+"*.json"); err != nil || len(names) == 0 && !isInUse {
+		return err
 	}
 	backupKeys, err := loadBackupKeys()
 	if err != nil {
-		return "", err
+		return err
+	}
+	var commonKeys backup.KeySelection
+	if common, _ := loadCursorFile(c.path); common.Restore != nil { // The caller reports an error of the file that it uses.
+		commonKeys = common.Restore.BackupKeys
 	}
 	keysHash := sha256.Sum256([]byte(backupKeys))
 	ownPath := fmt.Sprintf("%s%s-%x.json", directory, stem, keysHash[:8])
-	common, _ := loadCursorFile(commonPath) // The caller reports an error of the file that it uses.
-	if _, err := os.Stat(ownPath); err == nil || common.Restore != nil && cmp.Or(common.Restore.BackupKeys, backupKeys) != backupKeys {
-		return ownPath, nil
+	if _, err := os.Stat(ownPath); err == nil || commonKeys != backupKeys && (commonKeys != "" || isInUse) {
+		c.path = ownPath
+		c.releaseLock()
 	}
-	return commonPath, nil
+	return nil
+}
+
+// acquireLock reports whether another running restore has the lock. A file system without locks shows none.
+func (c *restoreCheckpoint) acquireLock(path string) (isInUse bool) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, disk.PrivateFileMode)
+	if err != nil {
+		return false
+	}
+	isInUse = errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK)
+	opened, _ := file.Stat()
+	if named, _ := os.Stat(path); isInUse || !os.SameFile(opened, named) { // Its holder has just removed it.
+		_ = file.Close()
+		return true
+	}
+	c.lock = file
+	return false
+}
+
+func (c *restoreCheckpoint) releaseLock() {
+	if c.lock != nil {
+		_, _, c.lock = os.Remove(c.lock.Name()), c.lock.Close(), nil // A remaining file has no effect.
+	}
 }
 
 // checkContinuation returns an error unless s selects what an unfinished run does. recorded is nil in a file that has only a cursor.

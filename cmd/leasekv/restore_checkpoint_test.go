@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -54,6 +55,7 @@ func TestPendingStartIsFoundByRecordedTimeAndWithoutOtherCheckpoint(t *testing.T
 func startRestoreAt(t *testing.T, restoredTime time.Time, now changestream.Time) *restoreCheckpoint {
 	checkpoint, err := (&restoreCommand{Match: "*", Time: restoredTime}).openCheckpoint(1, "", newKeysLoader("all"))
 	require.NoError(t, err)
+	defer checkpoint.releaseLock() // The run is interrupted.
 	require.NoError(t, checkpoint.recordStart(&changestream.Cursor{Ranges: []changestream.RangeCursor{{Index: 1}}}, now))
 	return checkpoint
 }
@@ -78,6 +80,7 @@ func TestBackupsOfDifferentKeysHaveTheirOwnCheckpoints(t *testing.T) {
 	startRestore := func(keys backup.KeySelection, restoredTime, now changestream.Time) *restoreCheckpoint {
 		checkpoint, err := (&restoreCommand{Match: "*", Time: restoredTime.ConvertToTime()}).openCheckpoint(1, "", newKeysLoader(keys))
 		require.NoError(t, err)
+		defer checkpoint.releaseLock()
 		require.NoError(t, checkpoint.recordStart(&changestream.Cursor{Ranges: []changestream.RangeCursor{{Index: 1}}}, now))
 		require.NoError(t, checkpoint.recordSource(1, keys, restoredTime))
 		require.NoError(t, checkpoint.takeOverFile())
@@ -96,4 +99,28 @@ func TestBackupsOfDifferentKeysHaveTheirOwnCheckpoints(t *testing.T) {
 	limits := startRestore("limits", 1, 500)
 	require.EqualValues(t, 300, limits.BeganAt)
 	require.ErrorContains(t, limits.checkSource(1, "tokens", 1), "that of the unfinished restore has limits")
+}
+
+func TestSimultaneousRestoresOfDifferentKeysShareNoCheckpoint(t *testing.T) {
+	for _, hasRecordedStart := range []bool{false, true} {
+		t.Setenv("HOME", t.TempDir())
+		t.Setenv("XDG_CACHE_HOME", t.TempDir())
+		openCheckpoint := func(keys backup.KeySelection) *restoreCheckpoint {
+			checkpoint, err := (&restoreCommand{Match: "*", Time: time.UnixMilli(1)}).openCheckpoint(1, "", newKeysLoader(keys))
+			require.NoError(t, err)
+			t.Cleanup(checkpoint.releaseLock)
+			return checkpoint
+		}
+		start, cards := &changestream.Cursor{Ranges: []changestream.RangeCursor{{Index: 1}}}, openCheckpoint("cards")
+		if hasRecordedStart {
+			require.NoError(t, cards.recordStart(start, 100))
+		}
+		tokens := openCheckpoint("tokens")
+		require.NoError(t, errors.Join(
+			cards.recordStart(start, 100), tokens.recordStart(start, 200), cards.recordSource(1, "cards", 1), tokens.recordSource(1, "tokens", 1),
+			cards.takeOverFile(), tokens.takeOverFile(), tokens.removeFile(),
+		))
+		cards.releaseLock()
+		require.EqualValues(t, 100, openCheckpoint("cards").BeganAt)
+	}
 }

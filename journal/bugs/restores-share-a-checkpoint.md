@@ -6,4 +6,6 @@
 
 **Fix.** The checkpoint records them, and a backup with other keys gets a default file of its own. The manifest is read before the start is recorded only if a restore is unfinished. A checkpoint of an earlier release lacks them, and is continued by any backup, as before.
 
-**Test.** `TestBackupsOfDifferentKeysHaveTheirOwnCheckpoints`. It needs the new parameter, so only the script of the find was seen to fail.
+A review then started both restores at once, and again lost 50 of 50 freezes: the file names its keys only once its run has opened the backup. So a run locks the common file's name, and one that finds it locked selects by its keys.
+
+**Tests.** `TestSimultaneousRestoresOfDifferentKeysShareNoCheckpoint` and `TestBackupsOfDifferentKeysHaveTheirOwnCheckpoints`. The second needs the new parameter, so only the script of the find was seen to fail.
