@@ -6,4 +6,7 @@
 
 **Fix.** A serial number of up to 64 bits is keyed with its issuer. The built-in CAs' are random and longer, and stay without one. A list of version 1 gets the missing field before it is parsed, and its signature is checked on the original bytes.
 
-**Tests.** `TestCountedSerialNumberIsRevokedOnlyForItsIssuer` and `FuzzChangedListIsRefusedOrEqual`.
+That first fix had a regression, which a review found. `cert revoke` and the membership commands sign all entries again with the built-in CA, so beside an external CA a revoked certificate was accepted again, and a new revocation of one had no effect.
+Such an entry now names its issuer, in the extension of RFC 5280. Earlier releases ignore that.
+
+**Tests.** `TestRevocationKeepsTheIssuerOfACountedSerialNumber`, `TestCountedSerialNumberIsRevokedOnlyForItsIssuer` and `FuzzChangedListIsRefusedOrEqual`.

@@ -42,19 +42,14 @@ func ParsePEM[Value any](path string, content []byte, parse func([]byte) (Value,
 }
 
 // ReadEntries returns the entries of the lists of a CA bundle, or none if that file is absent.
-func (f Files) ReadEntries() ([]x509.RevocationListEntry, error) {
+func (f Files) ReadEntries() ([]Entry, error) {
 	content, err := f.ReadFile(f.GetListPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	lists, err := f.parseLists(content)
-	var entries []x509.RevocationListEntry
-	for _, list := range lists {
-		entries = append(entries, list.RevokedCertificateEntries...)
-	}
-	return entries, err
+	return f.parseEntries(content)
 }
 
 // parseList also accepts version 1, which "openssl ca -gencrl" writes by default, and which lacks the field of the version.
@@ -76,8 +71,8 @@ func parseList(encoded []byte) (*x509.RevocationList, error) {
 	return list, err
 }
 
-// parseLists checks the signatures too.
-func (f Files) parseLists(content []byte) ([]*x509.RevocationList, error) {
+// parseEntries checks the signatures too.
+func (f Files) parseEntries(content []byte) (entries []Entry, _ error) {
 	lists, err := ParsePEM(f.GetListPath(), content, parseList)
 	if err != nil {
 		return nil, err
@@ -97,6 +92,9 @@ func (f Files) parseLists(content []byte) ([]*x509.RevocationList, error) {
 		}) {
 			return nil, fmt.Errorf("%s has a list of issuer %.80q that no CA in %s has signed", f.GetListPath(), list.Issuer, f.BundlePath)
 		}
+		if entries, err = appendEntries(entries, list); err != nil {
+			return nil, fmt.Errorf("%s: %w", f.GetListPath(), err)
+		}
 	}
-	return lists, nil
+	return entries, nil
 }

@@ -6,13 +6,11 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
-	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"maps"
-	"math/big"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,20 +23,6 @@ const checkInterval = time.Second
 
 // ErrRevoked is wrapped by the error for a revoked certificate.
 var ErrRevoked = errors.New("the certificate is revoked")
-
-// maxCountedSerialBits bounds the serial numbers that two CAs may both have used.
-const maxCountedSerialBits = 64
-
-// certificateID has no issuer for a longer serial number, which is random. A rotation discards the earlier CA's key, so
-// its successor lists those certificates.
-type certificateID struct{ issuer, serialNumber string }
-
-func newCertificateID(issuer pkix.Name, serialNumber *big.Int) certificateID {
-	if serialNumber.BitLen() > maxCountedSerialBits {
-		return certificateID{serialNumber: serialNumber.Text(16)}
-	}
-	return certificateID{issuer.String(), serialNumber.Text(16)}
-}
 
 // List has the serial numbers of revoked certificates. It is safe for concurrent use.
 //
@@ -70,15 +54,13 @@ func (l *List) reloadFile() error {
 	} else if err != nil || l.content != nil && bytes.Equal(content, l.content) {
 		return err
 	}
-	lists, err := l.files.parseLists(content)
+	entries, err := l.files.parseEntries(content)
 	if err != nil {
 		return err
 	}
 	serialNumbers := maps.Clone(*l.serialNumbers.Load())
-	for _, list := range lists {
-		for _, entry := range list.RevokedCertificateEntries {
-			serialNumbers[newCertificateID(list.Issuer, entry.SerialNumber)] = true
-		}
+	for _, entry := range entries {
+		serialNumbers[entry.getID()] = true
 	}
 	l.serialNumbers.Store(&serialNumbers)
 	l.content = content

@@ -89,23 +89,23 @@ func RevokeCertificates(directory, nodeName string, keepsCurrent bool) error {
 		}
 	}
 	for _, certificate := range certificates {
-		if !slices.ContainsFunc(entries, func(entry x509.RevocationListEntry) bool {
-			return entry.SerialNumber.Cmp(certificate.SerialNumber) == 0
-		}) {
-			entries = append(entries, x509.RevocationListEntry{SerialNumber: certificate.SerialNumber, RevocationTime: time.Now()})
-		}
+		entries = revocation.AddCertificate(entries, certificate)
 	}
 	return writeRevocationList(directory, authority, entries)
 }
 
-func writeRevocationList(directory string, authority *tls.Certificate, entries []x509.RevocationListEntry) error {
+func writeRevocationList(directory string, authority *tls.Certificate, entries []revocation.Entry) error {
 	if len(entries) == 0 {
 		return nil
+	}
+	encodedEntries, err := revocation.EncodeEntries(entries)
+	if err != nil {
+		return err
 	}
 	issuer := *authority.Leaf
 	issuer.KeyUsage |= x509.KeyUsageCRLSign // The CAs of earlier releases lack it.
 	encoded, err := x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
-		RevokedCertificateEntries: entries, Number: big.NewInt(int64(len(entries))),
+		RevokedCertificateEntries: encodedEntries, Number: big.NewInt(int64(len(entries))),
 		ThisUpdate: time.Now().Add(-backdating), NextUpdate: issuer.NotAfter,
 	}, &issuer, authority.PrivateKey.(crypto.Signer))
 	if err != nil {

@@ -3,8 +3,11 @@ package security
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"math/big"
 	"net"
 	"os"
+	"path/filepath"
 	"runtime"
 	"testing"
 	"testing/synctest"
@@ -83,6 +86,36 @@ func TestRevocationByEarlierCAOutlastsItsRetirement(t *testing.T) {
 	entries, err := getRevocationFiles(directory).ReadEntries()
 	require.NoError(t, err)
 	require.Len(t, entries, 2)
+}
+
+// The built-in CA signs the only list that a revocation leaves, whichever CA has issued a certificate.
+func TestRevocationKeepsTheIssuerOfACountedSerialNumber(t *testing.T) {
+	directory, externalPath := createTestDirectory(t), filepath.Join(t.TempDir(), "external.pem")
+	expiry := time.Now().Add(time.Hour)
+	email := pkix.AttributeTypeAndValue{Type: []int{1, 2, 840, 113549, 1, 9, 1}, Value: "ca@example.com"}
+	subject := pkix.Name{CommonName: "external", Organization: []string{"Zoë", "Pay"}, ExtraNames: []pkix.AttributeTypeAndValue{email}}
+	root := writeKeyPair(t, externalPath, &x509.Certificate{Subject: subject, NotAfter: expiry, KeyUsage: x509.KeyUsageCertSign, IsCA: true}, nil)
+	external, err := readKeyPair(externalPath)
+	require.NoError(t, err)
+	bundle, err := readCertificates(GetBundlePath(directory))
+	require.NoError(t, err)
+	require.NoError(t, NodeCertificate.writeBundles(directory, append(bundle, root)))
+	issueCertificate := func(serialNumber int64) *x509.Certificate {
+		return writeKeyPair(t, GetNodeCertificatePath(directory, "a"), &x509.Certificate{SerialNumber: big.NewInt(serialNumber), NotAfter: root.NotAfter}, &external)
+	}
+	listed, valid, current := issueCertificate(1), issueCertificate(2), issueCertificate(3)
+	require.NoError(t, writeRevocationList(directory, &external, revocation.AddCertificate(nil, listed)))
+	for _, name := range []string{"a", "a", "b"} {
+		require.NoError(t, RevokeCertificates(directory, name, false))
+		list, err := revocation.Load(getRevocationFiles(directory))
+		require.NoError(t, err)
+		require.ErrorIs(t, list.CheckCertificates(listed), revocation.ErrRevoked)
+		require.ErrorIs(t, list.CheckCertificates(current), revocation.ErrRevoked)
+		require.NoError(t, list.CheckCertificates(valid, &x509.Certificate{Issuer: bundle[0].Subject, SerialNumber: listed.SerialNumber}))
+	}
+	entries, err := getRevocationFiles(directory).ReadEntries()
+	require.NoError(t, err)
+	require.Len(t, entries, 4) // Node a also has a certificate of the built-in CA.
 }
 
 func TestInvalidOrOlderListRestoresNoCertificate(t *testing.T) {
