@@ -90,6 +90,10 @@ func TestTCPCrossesMTUBlackHole(t *testing.T) {
 				return slices.Contains(receiver.getSequences(), 2)
 			})
 			require.True(t, !isConnected || sender.listsProblem(status.HalfOpenConnection))
+			peer := sender.membership.Load().peers[2]
+			peer.mutex.Lock()
+			defer peer.mutex.Unlock()
+			require.True(t, !isConnected || peer.smallSegmentsUntil == 0, "the replacement has waited for a handshake timeout")
 		})
 	}
 }

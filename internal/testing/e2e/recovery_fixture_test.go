@@ -180,7 +180,7 @@ func (c *recoveryCluster) requireClusterDown(name string) {
 	waitUntil(c.t, func() error { // A write that is forwarded to a stalled node gets UNCERTAIN.
 		replies, _ := c.runPipeline(name, "SET", "card:", "refused")
 		for _, reply := range replies {
-			require.Error(c.t, reply.Err(), "%v at %s", reply, name)
+			require.Regexp(c.t, `^(CLUSTERDOWN|TRYAGAIN|UNCERTAIN)`, fmt.Sprint(reply.Err()), "%v at %s", reply, name)
 		}
 		return checkClusterDown(replies)
 	})
