@@ -12,15 +12,31 @@ If the first execution has a second process on that host, which loads the map fr
 | Its slots, and those that moved while the client's host could be seen | Released. [498 of 1,000 keys](bugs/scan-with-old-map-omits-keys.md), without an error |
 | A refusal, unless this connection has loaded the map | Not built. A library loads its map from one node and scans all. It is also unsound, see below |
 | **Every slot that any map can have given it** | Built and kept. 1,000 of 1,000 keys. go-redis, valkey-go, ioredis, node-redis 4 and 6 and redis-py each complete a scan after a rolling restart of three nodes. The two Go libraries, which were counted, get 900 names for 300 keys |
-| The same, with that history on disk | Not built. It would spare a restarted node some duplicates, but an upgraded, emptied or restored node has no history, and each claim of a slot would have to wait for an fsync |
+| The same, with each claim on disk | Not built. A restored disk has an old history, and each claim of a slot would have to wait for an fsync |
+| **The same, with the history saved at a stop** | Built and kept. See below |
 
 **Wrong guesses.** Permanent duplicates were first rejected as a burden on correct clients. But Redis allows them, the released nodes already sent them to every host that stayed connected from a node's restart on,
 and the client port lists each key once. A connection that had loaded the map seemed to prove that its client is current. It does not: an application takes its list of nodes once, and its library reloads the map during a long scan.
 
-**Which nodes know every map.** Only a process that has run since before the cluster existed. A non-voter joins a new cluster exactly as an emptied node joins an old one, so `bootstrap` first tells every node the new cluster's ID.
+**Which nodes know every map.** A process that has run since before the cluster existed, and its successors after orderly stops. A non-voter joins a new cluster exactly as an emptied node joins an old one, so `bootstrap` first tells every node the new cluster's ID.
 A node that misses this notice lists the whole site. So does one whose site has begun a change of holders, because a neighbor can advertise the result first.
 
-**Cost.** In a site of *n* nodes that have all restarted, a cluster client's scan does *n* times the work.
+**The history at a stop.** A node that knows every map writes its slots to both its data directory and its runtime directory, and the next process deletes both before it serves. Equal copies prove that no other process has run in between.
+The voters must also confirm the configuration's version at the stop. A crash, a reboot or a restore leaves no equal copies.
+
+A node also listed the slots of any other node that had returned. That was left from the estimates: their substitute now lists them for good. Without its removal, a rolling restart would again make every node list everything.
+
+Names for each of 24,000 keys, and pages of `COUNT 1000`, in a site of 12 nodes with two copies. No scan missed a key, also with three maps from during the restarts:
+
+| After | Without both changes | With them |
+|---|---|---|
+| The bootstrap | 1.00, 28 pages | 1.00, 28 pages |
+| One restart | 2.93, 86 pages | 1.09, 31 pages |
+| A rolling restart | 12.00, 336 pages, 3.0 s | 2.00, 56 pages, 0.5 s |
+| That and one crash | 12.00, 336 pages | 2.84, 80 pages |
+
+**Cost.** Each node without the history adds one scan of the whole site, and never regains it. That includes every node of an upgraded cluster, so a site of *n* such nodes does *n* times the work.
+No less is complete: the node may once have been its site's only running one, and a client with that map scans no other.
 
 ## A move of slots reorders unawaited writes
 

@@ -25,13 +25,17 @@ const memoryPerConnection = 128 << 10
 const stopNoticePeriod = 750 * time.Millisecond
 
 func (s *server) createClientServer() (func() error, error) {
+	history, err := s.takeSlotMapHistory()
+	if err != nil {
+		return nil, err
+	}
 	scanner := &keyscan.Scanner{Node: s, Self: s.self, Store: s.store, Connector: s.getConnector()}
 	s.adminRoutes = append(s.adminRoutes, scanner.ListRoutes()...)
 	s.adminRoutes = append(s.adminRoutes, s.newPrefixSearchRoute(scanner))
 	options := resp.Options{
 		NodeID: s.self.ID, Site: s.self.Site, Version: s.options.Version, KeyScanner: keyscan.NewLimitedScanner(scanner, s.getMaxUntrustedConnections()/2), RecordLocalRead: s.latencies.reads.Record,
 		MaxTotalMemory: int(s.capacity.limits.GetScalableMemoryBytes() / 8), MaxConnections: int(s.capacity.limits.GetBaseMemoryBytes() / memoryPerConnection),
-		GetClusterClientAddress: s.options.Config.GetClusterClientAddress, GetUsage: s.getUsage, CheckServing: s.checkServing, HasSeenAllSlotMaps: s.hasSeenAllSlotMaps,
+		GetClusterClientAddress: s.options.Config.GetClusterClientAddress, GetUsage: s.getUsage, CheckServing: s.checkServing, HasSeenAllSlotMaps: history.isComplete, FormerRanges: history.inherited.Ranges,
 		CursorTags: s.loadCursorTags(), SaveCursorTags: s.saveCursorTags, RecordDelayedRead: s.recordDelayedRead, AreSettingsConfirmed: s.areSettingsConfirmed,
 	}
 	options.MaxConnections = min(options.MaxConnections, int(s.capacity.limits.GetClientFileCount()))
@@ -40,13 +44,21 @@ func (s *server) createClientServer() (func() error, error) {
 		options.CheckUsersConfirmed = s.checkUsersConfirmed
 	}
 	options.PrefetchKeys, options.GetUrgentKeys, options.AuditLog = s.prefetchKeys, s.getUrgentKeys, &s.auditLog
-	var err error
 	if s.clients, err = resp.NewServer(s, options); err != nil {
 		return nil, err
 	}
 	s.readDelay.clients.Store(s.clients)
 	s.adminRoutes = append(s.adminRoutes, s.slotMonitor.NewHeartbeatRoute(), s.newBootstrapNoticeRoute())
-	return s.slotMonitor.Start(slotmonitor.Options{Node: s, Self: s.self, NewClient: s.newNodeClient, NotifyClients: s.clients.UpdateSlotMap}), nil
+	stopMonitor := s.slotMonitor.Start(slotmonitor.Options{Node: s, Self: s.self, NewClient: s.newNodeClient, NotifyClients: func() {
+		if s.clients.UpdateSlotMap(); s.IsConfigurationConfirmed(topology.GlobalKeyspace) {
+			history.checkInheritance()
+		}
+	}})
+	return func() error {
+		err := stopMonitor()
+		history.saveRecord(s.clients.ListOwnRanges())
+		return err
+	}, nil
 }
 
 func (s *server) recordDeniedScriptWrite(request *command.Request, origin topology.NodeID) {

@@ -12,4 +12,4 @@
 **Tests.** `TestRestartedNodeListsEveryKeyForMapOfAnyAge`, `TestNodeListsFormerRangesWhateverTheConnectionShows` and `TestEmptiedNodeListsEveryKeyForClusterClient`.
 `TestEachKeyIsListedAndCountedOnce` scans with each documented library after a rolling restart.
 
-**Cost.** Duplicates no longer end. After a rolling restart of three nodes, a cluster client gets 900 names for 300 keys. Standalone scans and `DBSIZE` are unchanged.
+**Cost.** Duplicates no longer end. After a rolling restart, a cluster client gets each key twice, and after an upgrade or reboots, once from every node. Standalone scans and `DBSIZE` are unchanged.

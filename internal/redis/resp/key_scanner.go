@@ -67,9 +67,9 @@ func (c *connection) handleDatabaseSize([][]byte) error {
 func (c *connection) selectScanScope(scopes *scopeSet, cursor, siteTag uint64) (scope, error) {
 	candidates := []scope{{intervals: scopes.site.intervals, tag: siteTag}}
 	if c.clientKind == ClusterClient {
-		candidates = []scope{scopes.whole, scopes.sinceStart, scopes.configured} // A cursor may be from before a restart.
+		candidates = []scope{scopes.whole, scopes.everOwned, scopes.configured} // A cursor may be from before a restart.
 		if hasSeenAllMaps := c.server.options.HasSeenAllSlotMaps; cursor == 0 && hasSeenAllMaps != nil && hasSeenAllMaps() {
-			return scopes.sinceStart, nil
+			return scopes.everOwned, nil
 		}
 	}
 	for _, candidate := range candidates {

@@ -31,3 +31,13 @@ func TestNodeListsFormerRangesWhateverTheConnectionShows(t *testing.T) {
 		require.Equal(t, keys, client.scanToEnd(0, 7))
 	}
 }
+
+// The substitute lists the ranges of a node that has returned, so a third node need not.
+func TestNodeListsOnlyRangesThatAMapHasGivenIt(t *testing.T) {
+	site := startSite(t, Options{FormerRanges: []int{15}})
+	primaries := nodeIDs{1, 2, 3, 3}
+	for _, servingNodes := range []nodeIDs{{1, 2, 2, 2}, primaries} {
+		site.setSlotMap(newSlotMap(16, primaries, servingNodes))
+	}
+	require.Equal(t, []int{0, 1, 2, 3, 15}, site.servers[0].ListOwnRanges())
+}

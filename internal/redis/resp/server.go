@@ -104,9 +104,11 @@ type Options struct {
 	// AnswerTimeout bounds the time from the arrival of a write, or the start of a read, to its answer, including the
 	// wait behind others. Bulk mode multiplies it by protocol.BulkTimeoutFactor. It defaults to 3.9 s.
 	AnswerTimeout time.Duration
-	// HasSeenAllSlotMaps reports whether this process has noticed every move of slots since the cluster's creation. Unless
-	// it does, the scan of a cluster client covers the whole site. It may be nil, and does not block.
+	// HasSeenAllSlotMaps reports whether this process and FormerRanges cover every move of slots since the cluster's creation.
+	// Unless they do, the scan of a cluster client covers the whole site. It may be nil, and does not block.
 	HasSeenAllSlotMaps func() bool
+	// FormerRanges is the last result of ListOwnRanges in the previous process.
+	FormerRanges []int
 	// CursorTags is the last argument of SaveCursorTags in the previous process.
 	CursorTags CursorTags
 	// SaveCursorTags, if not nil, stores its argument, which it may retain. It does not block.
@@ -192,6 +194,9 @@ func NewServer(backend Backend, options Options) (*Server, error) {
 		connections:  make(map[*connection]struct{}),
 	}
 	server.scopes.savedTags, server.scopes.hashesByTag = options.CursorTags, maps.Clone(options.CursorTags)
+	for _, index := range options.FormerRanges {
+		server.scopes.addOwnRange(index)
+	}
 	server.rejections.SetLimit(min(maxRejectionCount, 8+options.MaxConnections/8)) // A low limit may be that of the file descriptors.
 	return server, nil
 }

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -85,8 +86,8 @@ type scopeSet struct {
 	// site has every range, configured those of which this node is the primary, and served those that it serves.
 	site, configured, served scope
 	// A client shows neither the version nor the age of its slot map, so its scan covers what any map may expect of this
-	// node. That is sinceStart for the maps since this process started, and otherwise whole, which has every range.
-	sinceStart, whole scope
+	// node. That is everOwned if the node knows all of those maps, and otherwise whole, which has every range.
+	everOwned, whole scope
 }
 
 // scopeTracker follows the slot map. Its methods are safe for concurrent use.
@@ -98,8 +99,8 @@ type scopeTracker struct {
 	current     *scopeSet
 	hashesByTag map[uint64]uint64
 	savedTags   CursorTags // Immutable.
-	// movedRanges has the ranges that a client with an earlier map might get from no other node.
-	movedRanges map[int]bool
+	// ownRanges has the ranges that any slot map has given to this node.
+	ownRanges map[int]bool
 }
 
 // updateScopes returns the scopes of the current slot map.
@@ -107,36 +108,40 @@ func (t *scopeTracker) updateScopes(now time.Time) *scopeSet {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if slotMap := t.getSlotMap(); t.current == nil {
-		t.movedRanges = make(map[int]bool)
 		t.current = t.buildScopes(slotMap, now.UnixMilli())
 	} else if !slotMap.IsEqual(t.current.slotMap) {
-		t.recordMoves(t.current.slotMap, slotMap)
 		t.current = t.buildScopes(slotMap, max(now.UnixMilli(), t.current.epoch+1))
 	}
 	return t.current
 }
 
-func (t *scopeTracker) isOwnRange(m *SlotMap, index int) bool {
-	return m.Primaries[index] == t.nodeID || m.ServingNodes[index] == t.nodeID
+func (t *scopeTracker) addOwnRange(index int) {
+	if t.ownRanges == nil {
+		t.ownRanges = make(map[int]bool)
+	}
+	t.ownRanges[index] = true
 }
 
-// recordMoves records the ranges that leave this node, and those that go to a node which previous does not list.
-func (t *scopeTracker) recordMoves(previous, next *SlotMap) {
-	listedNodes := slices.Compact(slices.Clone(previous.ServingNodes))
-	for index, id := range next.ServingNodes {
-		if !t.isOwnRange(next, index) && (t.isOwnRange(previous, index) || !slices.Contains(listedNodes, id)) {
-			t.movedRanges[index] = true
-		}
-	}
+// ListOwnRanges returns the Options.FormerRanges of the next process. It must follow the last change of the slot map.
+func (s *Server) ListOwnRanges() []int {
+	s.UpdateSlotMap()
+	s.scopes.mutex.Lock()
+	defer s.scopes.mutex.Unlock()
+	return slices.Sorted(maps.Keys(s.scopes.ownRanges))
 }
 
 func (t *scopeTracker) buildScopes(m *SlotMap, epoch int64) *scopeSet {
+	for index, primary := range m.Primaries {
+		if primary == t.nodeID || m.ServingNodes[index] == t.nodeID {
+			t.addOwnRange(index)
+		}
+	}
 	return &scopeSet{
 		slotMap: m, epoch: epoch,
 		site:       scope{intervals: m.SelectIntervals(func(int) bool { return true })},
 		configured: t.buildNodeScope(m, m.Primaries, func(index int) bool { return m.Primaries[index] == t.nodeID }),
 		served:     t.buildNodeScope(m, m.ServingNodes, func(index int) bool { return m.ServingNodes[index] == t.nodeID }),
-		sinceStart: t.buildNodeScope(m, m.ServingNodes, func(index int) bool { return t.isOwnRange(m, index) || t.movedRanges[index] }),
+		everOwned:  t.buildNodeScope(m, m.ServingNodes, func(index int) bool { return t.ownRanges[index] }),
 		whole:      t.buildNodeScope(m, m.ServingNodes, func(int) bool { return true }),
 	}
 }

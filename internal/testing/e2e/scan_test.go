@@ -157,3 +157,24 @@ func TestEmptiedNodeListsEveryKeyForClusterClient(t *testing.T) {
 		return iterator.Err()
 	})
 }
+
+// Only a node that knows every slot map saves their history.
+func TestHistoryOfSlotMapsOutlastsStopsButNoCrash(t *testing.T) {
+	cluster, keys := startScannedCluster(t, 1)
+	node, err := cluster.FindNode("a-0")
+	require.NoError(t, err)
+	ctx, path := t.Context(), filepath.Join(node.DataDirectory, "slot-map-history")
+	startNode := func() {
+		require.NoError(t, cluster.StartNode(ctx, node.Name))
+		require.ElementsMatch(t, keys, finishScan(t, connectToNode(t, cluster, node.Name), 0))
+	}
+	for range 2 {
+		require.NoError(t, cluster.StopNode(ctx, node.Name))
+		require.FileExists(t, path)
+		startNode()
+	}
+	require.NoError(t, cluster.KillNode(ctx, node.Name))
+	startNode()
+	require.NoError(t, cluster.StopNode(ctx, node.Name))
+	require.NoFileExists(t, path)
+}
