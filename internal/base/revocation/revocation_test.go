@@ -29,7 +29,7 @@ func encodeList(t testing.TB, version int, serialNumbers ...*big.Int) (bundle, l
 	encoded, err := asn1.Marshal(body)
 	require.NoError(t, err)
 	signature := ed25519.Sign(privateKey, encoded)
-	list, err = asn1.Marshal(pkix.CertificateList{TBSCertList: body, SignatureAlgorithm: algorithm, SignatureValue: asn1.BitString{Bytes: signature, BitLength: 8 * len(signature)}}) //nolint:staticcheck // As above.
+	list, err = asn1.Marshal(pkix.CertificateList{TBSCertList: body, SignatureAlgorithm: algorithm, SignatureValue: asn1.BitString{Bytes: signature, BitLength: 8 * len(signature)}})
 	require.NoError(t, err)
 	return bundle, list
 }
