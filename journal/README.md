@@ -115,6 +115,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 ## Speed and measurements
 
 - [The read path](read-path.md)
+- [Reads while the disk stalls](stalled-disk-reads.md)
 - [Event loops for clients](event-loops.md)
 - [CPU cost of the engine](engine-cost.md)
 - [Several engines in a node](shards.md)

@@ -22,14 +22,14 @@ func (s *server) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.
 }
 
 // ReadCached implements resp.Backend.
-func (s *server) ReadCached(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (clock.Interval, bool) {
+func (s *server) ReadCached(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (now clock.Interval, isServed, needsDisk bool) {
 	if s.isRemoved.Load() {
-		return clock.Interval{}, false
+		return clock.Interval{}, false, false
 	}
 	cluster := s.GetCluster()
 	rangeID := cluster.LocateHashedKeys(slot, keys)
-	now, isServed := s.getEngines().GetEngine(rangeID).ReadCached(rangeID, keys, records, buffer)
-	return now, isServed && s.hasSameKeyspaces(cluster)
+	now, isServed, needsDisk = s.getEngines().GetEngine(rangeID).ReadCached(rangeID, keys, records, buffer)
+	return now, isServed && s.hasSameKeyspaces(cluster), needsDisk
 }
 
 // hasSameKeyspaces follows a read under cluster, whose lease may be from after the adoption of a keyspace (rule R13).

@@ -80,7 +80,7 @@ type Store interface {
 	Get(rangeID topology.RangeID, key, buffer []byte) (Record, []byte, error)
 	// TryGet is Get, but returns ErrRepairPending instead of waiting for another node's copy of a damaged record.
 	TryGet(rangeID topology.RangeID, key, buffer []byte) (Record, []byte, error)
-	// GetCached is Get, but returns ErrNotCached instead of waiting for the disk, a lock or a repair. It may start the disk read.
+	// GetCached is Get, but returns ErrNotCached instead of waiting for the disk, a lock or a repair.
 	GetCached(rangeID topology.RangeID, key, buffer []byte) (Record, []byte, error)
 	// Apply stores the updates without waiting for durability. It retains none of their memory.
 	Apply(updates []Update) error

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 )
@@ -35,8 +36,8 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
-	// ReadCached fills buffer if that needs no wait for the disk, and otherwise starts reading the range into the
-	// page cache. It holds the processor meanwhile, so buffer must be small. ReadAt reports any error.
+	// ReadCached fills buffer if that needs no wait for the disk. It holds the processor meanwhile, so buffer must be small.
+	// Without ExpectCachedReads it may start a disk read, and wait for room in the device's queue. ReadAt reports any error.
 	ReadCached(buffer []byte, offset int64) CacheResult
 	GetSize() (int64, error)
 	Truncate(size int64) error
@@ -60,7 +61,7 @@ type CacheResult uint8
 const (
 	// NotRead means an error, the end of the file, or a file system that cannot read without waiting.
 	NotRead CacheResult = iota
-	// Pending means that the disk is reading the range.
+	// Pending means that a part of the range has yet to come from the disk.
 	Pending
 	// Filled means that the whole range was in the page cache.
 	Filled
@@ -72,7 +73,7 @@ type Advice uint8
 const (
 	// DisableReadahead announces random reads of the whole file.
 	DisableReadahead Advice = iota
-	// Prefetch starts reading the range.
+	// Prefetch starts reading the range. It waits for room in the device's queue.
 	Prefetch
 	// StartWriteback starts writing the dirty pages of the range.
 	StartWriteback
@@ -82,6 +83,8 @@ const (
 	OmitAccessTime
 	// BypassCache makes reads of the whole file skip the page cache. Their offsets, lengths and buffers must then be aligned to BlockBytes.
 	BypassCache
+	// ExpectCachedReads keeps ReadCached of the first length bytes from the device. It is given once, before any concurrent use of the file.
+	ExpectCachedReads
 )
 
 // BlockBytes is a multiple of the logical block size of a disk.
@@ -96,7 +99,13 @@ func NewAlignedBuffer(size int) []byte {
 // OS is the file system of the operating system.
 type OS struct{}
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	// ExpectCachedReads sets one of these. probedMapping is never accessed, and tells which pages are resident.
+	usesCachestat bool
+	probedMapping []byte
+	isUnmapped    atomic.Bool
+}
 
 // OpenFile implements FileSystem.
 func (OS) OpenFile(path string, flags int) (File, error) {
@@ -104,7 +113,7 @@ func (OS) OpenFile(path string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	return &osFile{File: file}, nil
 }
 
 // ListDirectory implements FileSystem.
@@ -147,7 +156,7 @@ func (OS) GetSpace(path string) (Space, error) {
 	return Space{TotalBytes: int64(statistics.Blocks * blockBytes), AvailableBytes: int64(statistics.Bavail * blockBytes)}, nil
 }
 
-func (f osFile) GetSize() (int64, error) {
+func (f *osFile) GetSize() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
 		return 0, err
@@ -156,7 +165,7 @@ func (f osFile) GetSize() (int64, error) {
 }
 
 // callWithDescriptor keeps a concurrent Close from releasing the descriptor during call.
-func (f osFile) callWithDescriptor(operation string, call func(descriptor int) error) (err error) {
+func (f *osFile) callWithDescriptor(operation string, call func(descriptor int) error) (err error) {
 	connection, err := f.SyscallConn()
 	if err == nil && connection.Control(func(descriptor uintptr) { err = call(int(descriptor)) }) != nil {
 		err = fs.ErrClosed

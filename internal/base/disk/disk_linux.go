@@ -3,42 +3,12 @@ package disk
 import (
 	"errors"
 	"os"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// maxRawPrefetchBytes bounds the time for which a prefetch hides its thread from the scheduler.
-const maxRawPrefetchBytes = 32 << 10
-
-// ReadCached omits the scheduler's system call accounting, which wakes the runtime's monitor thread and costs more
-// than a small read (journal/read-path.md). After a short read, the next call tells the reason.
-func (f osFile) ReadCached(buffer []byte, offset int64) (result CacheResult) {
-	_ = f.callWithDescriptor("read", func(descriptor int) error {
-		vector := unix.Iovec{Base: unsafe.SliceData(buffer)}
-		vector.SetLen(len(buffer))
-		for readBytes := 0; ; {
-			size, _, errno := unix.RawSyscall6(unix.SYS_PREADV2,
-				uintptr(descriptor), uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
-			if errno == unix.EAGAIN {
-				result = Pending
-			}
-			if errno != 0 || size == 0 {
-				return nil
-			}
-			if readBytes, offset = readBytes+int(size), offset+int64(size); readBytes == len(buffer) {
-				result = Filled
-				return nil
-			}
-			vector.Base = &buffer[readBytes]
-			vector.SetLen(len(buffer) - readBytes)
-		}
-	})
-	return result
-}
-
 // IsLastReference relies on the kernel's refusal of a write lease while the file is open elsewhere.
-func (f osFile) IsLastReference() (isLast bool) {
+func (f *osFile) IsLastReference() (isLast bool) {
 	_ = f.callWithDescriptor("fcntl", func(descriptor int) error { // An error leaves isLast false.
 		var status unix.Stat_t
 		if err := unix.Fstat(descriptor, &status); err != nil || status.Nlink > 0 {
@@ -54,15 +24,15 @@ func (f osFile) IsLastReference() (isLast bool) {
 	return isLast
 }
 
-func (f osFile) WriteBack(offset, length int64) error {
+func (f *osFile) WriteBack(offset, length int64) error {
 	return f.callWithDescriptor("sync_file_range", func(descriptor int) error {
 		return unix.SyncFileRange(descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 	})
 }
 
-func (f osFile) SyncData() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
+func (f *osFile) SyncData() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
 
-func (f osFile) Advise(advice Advice, offset, length int64) {
+func (f *osFile) Advise(advice Advice, offset, length int64) {
 	// A failed hint has no effect, and the next SyncData reports a failed writeback.
 	_ = f.callWithDescriptor("advise", func(descriptor int) error {
 		if advice == OmitAccessTime || advice == BypassCache { // Unlike a flag of open, it may fail without effect, as for a file of another user.
@@ -72,9 +42,8 @@ func (f osFile) Advise(advice Advice, offset, length int64) {
 		if advice == StartWriteback {
 			return unix.SyncFileRange(descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE)
 		}
-		if advice == Prefetch && length <= maxRawPrefetchBytes { // It is raw for the same reason as ReadCached.
-			_, _, _ = unix.RawSyscall6(unix.SYS_FADVISE64, uintptr(descriptor), uintptr(offset), uintptr(length), unix.FADV_WILLNEED, 0, 0)
-			return nil
+		if advice == ExpectCachedReads {
+			return f.prepareProbes(descriptor, length)
 		}
 		codes := [...]int{DisableReadahead: unix.FADV_RANDOM, Prefetch: unix.FADV_WILLNEED, Evict: unix.FADV_DONTNEED}
 		return unix.Fadvise(descriptor, offset, length, codes[advice])
@@ -82,7 +51,7 @@ func (f osFile) Advise(advice Advice, offset, length int64) {
 }
 
 func allocateBlocks(file *os.File, offset, length int64) error {
-	return osFile{file}.callWithDescriptor("fallocate", func(descriptor int) error {
+	return (&osFile{File: file}).callWithDescriptor("fallocate", func(descriptor int) error {
 		for {
 			if err := unix.Fallocate(descriptor, 0, offset, length); !errors.Is(err, unix.EINTR) {
 				return err

@@ -79,9 +79,15 @@ func (e *Engine) ReadLocal(rangeID topology.RangeID, keys [][]byte, records []st
 	return e.readUnderLease(storage.Store.TryGet, rangeID, keys, records, buffer)
 }
 
-// ReadCached is ReadLocal, but also declines a read that would wait for the disk.
-func (e *Engine) ReadCached(rangeID topology.RangeID, keys [][]byte, records []storage.Record, buffer *[]byte) (clock.Interval, bool) {
-	return e.readUnderLease(storage.Store.GetCached, rangeID, keys, records, buffer)
+// ReadCached is ReadLocal, but also declines a read that would wait for the disk, and then reports needsDisk.
+func (e *Engine) ReadCached(rangeID topology.RangeID, keys [][]byte, records []storage.Record, buffer *[]byte) (now clock.Interval, isServed, needsDisk bool) {
+	getCached := func(store storage.Store, rangeID topology.RangeID, key, buffer []byte) (storage.Record, []byte, error) {
+		record, buffer, err := store.GetCached(rangeID, key, buffer)
+		needsDisk = err != nil
+		return record, buffer, err
+	}
+	now, isServed = e.readUnderLease(getCached, rangeID, keys, records, buffer)
+	return now, isServed, needsDisk
 }
 
 func (e *Engine) readUnderLease(getRecord recordGetter, rangeID topology.RangeID, keys [][]byte, records []storage.Record, buffer *[]byte) (clock.Interval, bool) {

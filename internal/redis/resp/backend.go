@@ -16,8 +16,8 @@ type Backend interface {
 	// The keys belong to slot. Values are appended to *buffer or alias immutable memory. An expired record does not exist,
 	// but keeps its ExpiresAt.
 	ReadLocal(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (now clock.Interval, isServed bool)
-	// ReadCached is ReadLocal, but also declines a read that would wait for the disk.
-	ReadCached(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (now clock.Interval, isServed bool)
+	// ReadCached is ReadLocal, but also declines a read that would wait for the disk, and then reports needsDisk.
+	ReadCached(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (now clock.Interval, isServed, needsDisk bool)
 	// GetClockWait returns the time after which ReadLocal will probably serve keys that it has just declined. It reports
 	// false if they wait for more than the clock. It does not block.
 	GetClockWait(slot topology.Slot, keys [][]byte) (delay time.Duration, isBrief bool)

@@ -94,10 +94,14 @@ func (p *pipeline) getUnreachedClockBound() clock.Instant {
 	return bound
 }
 
-// readLocal is Backend.ReadLocal, unless the connection's bound shows that the node's lease may have expired.
-func (p *pipeline) readLocal(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (now clock.Interval, isServed bool) {
+// readCached is Backend.ReadCached, unless the connection's bound shows that the node's lease may have expired.
+func (p *pipeline) readCached(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (now clock.Interval, isServed, needsDisk bool) {
 	if p.getUnreachedClockBound() != 0 {
-		return clock.Unbounded, false
+		return clock.Unbounded, false, false
 	}
-	return p.server.backend.ReadLocal(slot, keys, records, buffer)
+	size := len(*buffer)
+	if now, isServed, needsDisk = p.server.backend.ReadCached(slot, keys, records, buffer); !isServed {
+		*buffer = (*buffer)[:size]
+	}
+	return now, isServed, needsDisk
 }

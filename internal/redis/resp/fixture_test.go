@@ -74,11 +74,12 @@ func (b *fakeBackend) GetClockWait(topology.Slot, [][]byte) (time.Duration, bool
 	return 0, false
 }
 
-func (b *fakeBackend) ReadCached(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (clock.Interval, bool) {
+func (b *fakeBackend) ReadCached(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (now clock.Interval, isServed, needsDisk bool) {
 	if string(keys[0]) == uncachedKey {
-		return testTime, false
+		return testTime, false, true
 	}
-	return b.ReadLocal(slot, keys, records, buffer)
+	now, isServed = b.ReadLocal(slot, keys, records, buffer)
+	return now, isServed, false
 }
 
 // uncachedKey makes ReadLocal send to diskReads twice, so that a test can observe the start and decide the end.

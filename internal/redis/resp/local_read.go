@@ -43,13 +43,12 @@ func (c *connection) readLocally(spec *command.Spec, compiled *script.Script, ar
 		if compiled != nil && end < len(keys) {
 			return false
 		}
-		if now, isServed = c.readCached(slot, keys[start:end], records[start:end]); !isServed {
-			if c.delayRead(delayedRead{spec: spec, compiled: compiled, arguments: arguments}, slot, keys[start:end]) {
-				return true
-			}
-			if now, isServed = c.readStored(slot, keys[start:end], records[start:end]); !isServed {
-				return false
-			}
+		var err error
+		if now, isServed, err = c.readRecords(slot, keys[start:end], records[start:end]); err != nil {
+			c.replyWithError(arguments[0], err, false)
+			return true
+		} else if !isServed {
+			return c.delayRead(delayedRead{spec: spec, compiled: compiled, arguments: arguments}, slot, keys[start:end])
 		}
 		start, slot = end, nextSlot
 	}
@@ -81,10 +80,7 @@ func (c *connection) evaluateLocally(request *command.Request) []byte {
 	}
 	records := slices.Grow(c.records[:0], len(request.Keys))[:len(request.Keys)]
 	c.values = c.values[:0]
-	now, isServed := c.readCached(request.Slot, request.Keys, records)
-	if !isServed {
-		now, isServed = c.readStored(request.Slot, request.Keys, records)
-	}
+	now, isServed, _ := c.readRecords(request.Slot, request.Keys, records) // After a timeout the pipeline answers at once.
 	if !isServed || request.WatchesExpiredKey(records) || request.MayRepeatLargeValue(records) {
 		return nil
 	}
@@ -96,20 +92,12 @@ func (c *connection) evaluateLocally(request *command.Request) []byte {
 	return reply
 }
 
-// readCached is Backend.ReadCached on the event loop. Elsewhere readStored can do the whole read.
-func (c *connection) readCached(slot topology.Slot, keys [][]byte, records []storage.Record) (now clock.Interval, isServed bool) {
-	if !c.socket.IsOnLoop() || c.pipeline.getUnreachedClockBound() != 0 {
-		return clock.Unbounded, false
+// readRecords is Backend.ReadLocal into c.values. It waits for the disk until the current command's deadline.
+func (c *connection) readRecords(slot topology.Slot, keys [][]byte, records []storage.Record) (now clock.Interval, isServed bool, _ error) {
+	now, isServed, needsDisk := c.pipeline.readCached(slot, keys, records, &c.values)
+	if !needsDisk {
+		return now, isServed, nil
 	}
-	size := len(c.values)
-	if now, isServed = c.server.backend.ReadCached(slot, keys, records, &c.values); !isServed {
-		c.values = c.values[:size]
-	}
-	return now, isServed
-}
-
-// readStored may wait for the disk.
-func (c *connection) readStored(slot topology.Slot, keys [][]byte, records []storage.Record) (now clock.Interval, isServed bool) {
 	c.socket.LeaveLoop()
-	return c.pipeline.readLocal(slot, keys, records, &c.values)
+	return c.server.diskReader.readBefore(c.computeDeadline(false).answerAt, slot, keys, records, &c.values)
 }

@@ -149,7 +149,14 @@ func (p *pipeline) startTask(t *task) {
 	}
 	var values []byte
 	records := make([]storage.Record, len(request.Keys))
-	if now, isServed := p.readLocal(request.Slot, request.Keys, records, &values); isServed && !request.WatchesExpiredKey(records) {
+	now, isServed, needsDisk := p.readCached(request.Slot, request.Keys, records, &values)
+	if needsDisk {
+		if now, isServed, err = p.server.diskReader.readBefore(t.getDeadline().answerAt, request.Slot, request.Keys, records, &values); err != nil {
+			p.finishTask(t, command.AppendError(nil, err), false)
+			return
+		}
+	}
+	if isServed && !request.WatchesExpiredKey(records) {
 		if reply := request.EvaluateShortRead(records, now); reply != nil {
 			p.finishTask(t, reply, true)
 			return

@@ -14,9 +14,11 @@ const (
 	PrefetchKeyCount = 16
 	// prefetchBytes is the part of a cached item that is loaded. The processor's own prefetcher follows from there.
 	prefetchBytes = 4 << 10
-	// diskPrefetchesPerMiss calls of PrefetchKeys start disk reads after each miss of the page cache. For keys that
+	// diskPrefetchesPerMiss calls of PrefetchKeys queue disk reads after each miss of the page cache. For keys that
 	// are in memory that is a wasted system call.
 	diskPrefetchesPerMiss = 8
+	// maxQueuedPrefetchCount bounds the calls whose disk reads have not started.
+	maxQueuedPrefetchCount = 16
 )
 
 // indexKey identifies an entry of the index.
@@ -48,7 +50,8 @@ func (t *rangeTable) prefetchEntries(keyCount int, getKey func(keyIndex int) ind
 }
 
 // PrefetchKeys loads the entry of each key into the processor's cache. If keys[i] is cached, it sets items[i] to memory
-// that the caller may prefetch, but not read. While reads miss the page cache, it also starts the disk reads.
+// that the caller may prefetch, but not read. While reads miss the page cache, it also queues the disk reads.
+// It never blocks.
 func (s *Store) PrefetchKeys(rangeIDs []topology.RangeID, keys, items [][]byte) {
 	var fingerprints [PrefetchKeyCount]index.Fingerprint
 	var ringSuffixes [PrefetchKeyCount][]byte
@@ -66,21 +69,48 @@ func (s *Store) PrefetchKeys(rangeIDs []topology.RangeID, keys, items [][]byte) 
 	if shouldReadDisk {
 		s.diskPrefetchCount.Add(-1)
 	}
+	var uncached []storedExtent
 	for keyIndex, key := range fingerprints[:len(keys)] {
 		if found := s.findEntry(indexKey{rangeIDs[keyIndex], key}); found != nil {
 			source, item := found.GetLocation(), ringSuffixes[keyIndex]
 			items[keyIndex] = item[:min(len(item), cache.ItemHeaderBytes+source.GetSize(), prefetchBytes)]
 			if shouldReadDisk && !source.IsTombstone() {
-				s.startDiskRead(key, source)
+				uncached = s.appendIfUncached(uncached, key, source)
 			}
+		}
+	}
+	if len(uncached) > 0 {
+		select {
+		case s.queuedPrefetches <- uncached:
+		default:
 		}
 	}
 }
 
-// startDiskRead skips a record that the record cache seems to have. A race only wastes or omits a read.
-func (s *Store) startDiskRead(key index.Fingerprint, source record.Location) {
+// storedExtent is the position of a record in a file.
+type storedExtent struct {
+	file   disk.File
+	source record.Location
+}
+
+// appendIfUncached skips a record that the record cache seems to have. A race only wastes or omits a read.
+func (s *Store) appendIfUncached(extents []storedExtent, key index.Fingerprint, source record.Location) []storedExtent {
 	holder := s.segmentTable[source.GetSegmentIndex()].Load()
-	if holder != nil && !s.cache.MayHaveRecord(key, holder.getAddress(source.GetOffset()), source.GetSize()) {
-		holder.file.Advise(disk.Prefetch, source.GetOffset(), int64(source.GetSize()))
+	if holder == nil || s.cache.MayHaveRecord(key, holder.getAddress(source.GetOffset()), source.GetSize()) {
+		return extents
+	}
+	return append(extents, storedExtent{holder.file, source})
+}
+
+// startQueuedPrefetches is left to the next read that may block, because a prefetch waits for room in the device's queue.
+func (s *Store) startQueuedPrefetches() {
+	for range len(s.queuedPrefetches) {
+		select {
+		case extents := <-s.queuedPrefetches:
+			for _, extent := range extents {
+				extent.file.Advise(disk.Prefetch, extent.source.GetOffset(), int64(extent.source.GetSize()))
+			}
+		default:
+		}
 	}
 }

@@ -69,6 +69,7 @@ func (g *segment) releaseReference() error {
 
 // readWrite reads the record at source into encoded, which has its size, and verifies it.
 func (s *Store) readWrite(rangeID topology.RangeID, holder *segment, source record.Location, encoded record.Record, write *storage.Write) error {
+	s.startQueuedPrefetches()
 	_, isMiss, err := readPolling(holder.file, encoded, source.GetOffset(), s.options.ShouldYield)
 	if isMiss {
 		s.diskPrefetchCount.Store(diskPrefetchesPerMiss)
@@ -113,6 +114,7 @@ func (s *Store) openSegment(opened *segment, flags int) (err error) {
 	}
 	opened.file.Advise(disk.DisableReadahead, 0, 0)
 	opened.file.Advise(disk.OmitAccessTime, 0, 0)
+	opened.file.Advise(disk.ExpectCachedReads, 0, maxSegmentBytes+record.MaxUpdateBytes)
 	opened.referenceCount.Store(1)
 	list := s.getSegmentList(opened)
 	*list, s.lastSegmentNumber = append(*list, opened), opened.number

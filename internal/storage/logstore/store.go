@@ -97,8 +97,9 @@ type Store struct {
 	rangeTable
 	segmentTable [record.MaxSegmentCount]atomic.Pointer[segment]
 	failure      atomic.Pointer[error]
-	// diskPrefetchCount is the number of further calls of PrefetchKeys that start disk reads.
+	// diskPrefetchCount is the number of further calls of PrefetchKeys that queue disk reads.
 	diskPrefetchCount atomic.Int32
+	queuedPrefetches  chan []storedExtent
 	// backlogBytes of the log have not been handed to the disk.
 	backlogBytes   atomic.Int64
 	availableBytes atomic.Int64 // Of the file system.
@@ -179,7 +180,7 @@ func Open(directory string, options Options) (*Store, error) {
 		options: options, fileSystem: options.getFileSystem(), directory: directory, stagingFiles: map[topology.RangeID]*stagingFile{},
 		writebackSignal: make(signal, 1), hintSignal: make(signal, 1), checkpointSignal: make(signal, 1), collectionSignal: make(signal, 1),
 		summarySignal: make(signal, 1), reclaimSignal: make(signal, 1), purgeSignal: make(signal, 1),
-		closing: make(chan struct{}), cursorOpenTimes: map[*cursor]time.Time{},
+		closing: make(chan struct{}), cursorOpenTimes: map[*cursor]time.Time{}, queuedPrefetches: make(chan []storedExtent, maxQueuedPrefetchCount),
 		repairs:  repairState{records: map[record.LogAddress]*replacement{}, fetchedBytes: semaphore.NewWeighted(maxFetchedBytes)},
 		failures: make(chan error, 1), backgroundRepairs: backgroundRepairs{semaphore: make(chan struct{}, maxConcurrentRepairCount)},
 	}

@@ -30,7 +30,9 @@ func readPolling(file disk.File, buffer []byte, offset int64, shouldYield bool) 
 	if len(buffer) <= yieldBytes {
 		result = file.ReadCached(buffer, offset)
 	}
-	isMiss = result == disk.Pending
+	if isMiss = result == disk.Pending; isMiss && shouldYield {
+		file.Advise(disk.Prefetch, offset, int64(len(buffer)))
+	}
 	for pollCount := 0; shouldYield && result == disk.Pending && pollCount < maxPollCount; pollCount++ {
 		timer.Sleep(pollInterval)
 		result = file.ReadCached(buffer, offset)

@@ -117,11 +117,27 @@ func TestPrefetchStartsDiskReadsOnlyAfterMiss(t *testing.T) {
 	for missCount := range 2 {
 		fileSystem.pendingCount = missCount
 		requireValue(t, store, 0, value)
+		fileSystem.prefetchCount = 0 // The read has started its own.
 		for range 2 * diskPrefetchesPerMiss {
 			store.PrefetchKeys(make([]topology.RangeID, len(keys)), keys, make([][]byte, len(keys)))
 		}
+		store.startQueuedPrefetches()
 		storagetest.RequireEqual(t, "prefetch count", fileSystem.prefetchCount, missCount*2*diskPrefetchesPerMiss)
 	}
+	require.NoError(t, store.Close())
+}
+
+func TestOnlyABlockingReadStartsPrefetches(t *testing.T) {
+	fileSystem := &coldFileSystem{FileSystem: storagetest.NewFileSystem()}
+	store := openColdStore(t, fileSystem, 0)
+	require.NoError(t, applyWrite(store, 0, storage.Record{Value: make([]byte, 1000), Version: 1, Exists: true}))
+	for range 2 * maxQueuedPrefetchCount {
+		store.diskPrefetchCount.Store(1)
+		store.PrefetchKeys(make([]topology.RangeID, 2), [][]byte{getKey(0), getKey(1)}, make([][]byte, 2))
+	}
+	require.Zero(t, fileSystem.prefetchCount)
+	requireValue(t, store, 0, make([]byte, 1000))
+	require.Equal(t, maxQueuedPrefetchCount, fileSystem.prefetchCount)
 	require.NoError(t, store.Close())
 }
 

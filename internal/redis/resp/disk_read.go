@@ -1,0 +1,76 @@
+package resp
+
+import (
+	"bytes"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+const (
+	// maxDiskReadCount bounds the threads that wait for the disk. That many requests saturate a device.
+	maxDiskReadCount = 256
+	// minDiskReadTimeout applies while no read is overdue, so that a working disk also serves the end of a long pipeline.
+	minDiskReadTimeout = 100 * time.Millisecond
+
+	errDiskReadTimeout command.Error = "TRYAGAIN timeout while this node was reading from its disk"
+)
+
+// diskReader calls Backend.ReadLocal in other goroutines, because nothing interrupts a thread that waits for a device.
+type diskReader struct {
+	backend   Backend
+	semaphore chan struct{}
+	// overdueCount counts the calls that have outlasted their deadlines and not returned.
+	overdueCount atomic.Int32
+}
+
+// diskRead shares no memory with its caller's next command, since it may outlast the current one.
+type diskRead struct {
+	keys     [][]byte
+	records  []storage.Record
+	buffer   []byte
+	now      clock.Interval
+	isServed bool
+	done     chan struct{}
+}
+
+// readBefore is Backend.ReadLocal with a deadline. After errDiskReadTimeout, *buffer may be nil.
+func (r *diskReader) readBefore(deadline time.Time, slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (now clock.Interval, isServed bool, _ error) {
+	timeout := time.Until(deadline)
+	if r.overdueCount.Load() == 0 {
+		timeout = max(timeout, minDiskReadTimeout)
+	} else if timeout <= 0 {
+		return clock.Unbounded, false, errDiskReadTimeout
+	}
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	select {
+	case r.semaphore <- struct{}{}:
+	case <-timer.C:
+		return clock.Unbounded, false, errDiskReadTimeout
+	}
+	read := &diskRead{keys: make([][]byte, len(keys)), records: make([]storage.Record, len(keys)), buffer: *buffer, done: make(chan struct{})}
+	for index, key := range keys {
+		read.keys[index] = bytes.Clone(key)
+	}
+	go func() {
+		read.now, read.isServed = r.backend.ReadLocal(slot, read.keys, read.records, &read.buffer)
+		<-r.semaphore
+		close(read.done)
+	}()
+	select {
+	case <-read.done:
+		*buffer = read.buffer
+		copy(records, read.records)
+		return read.now, read.isServed, nil
+	case <-timer.C:
+		*buffer = nil
+		r.overdueCount.Add(1)
+		go func() { <-read.done; r.overdueCount.Add(-1) }()
+		return clock.Unbounded, false, errDiskReadTimeout
+	}
+}
