@@ -218,6 +218,7 @@ func newEngine(options Options, stored storedRanges) (*Engine, error) {
 	e.origin.forwards, e.origin.uncertainWrites = map[uint64]*operation{}, map[orderScope]uncertainWrite{}
 	e.leases.maxRoundTrip = e.timing.GetMaxRoundTrip() / 2 // Until it is measured.
 	e.keys.activity = policy.NewKeyActivity(options.MemoryBytes / 32)
+	e.scripts.cache.MemoryBytes = int(options.MemoryBytes / 32)
 	e.clock.quorum = clockquorum.NewEstimator(e.getPathAsymmetry)
 	e.readClock()
 	e.startedAt, e.lastTickAt, e.stateWriter.lastCheckpointAt = e.clock.now, e.clock.now, e.clock.now

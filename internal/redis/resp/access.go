@@ -130,7 +130,7 @@ func isAdministrativeAction(spec *command.Spec, arguments [][]byte) bool {
 // awaitCurrentUsers counts from the arrival of the command, so that the waits of a pipeline do not add up.
 func (c *connection) awaitCurrentUsers(keyspace topology.KeyspaceID) error {
 	if check := c.server.options.CheckUsersConfirmed; check != nil && check(keyspace, time.Time{}) != nil {
-		c.prepareWait()
+		c.prepareLongWait()
 		err := check(keyspace, c.getWriteStartTime().Add(maxConfirmationWait))
 		c.confirmationWaitEndedAt = time.Now()
 		return err

@@ -281,6 +281,12 @@ func (c *connection) prepareWait() {
 	c.sendOutput()
 }
 
+// prepareLongWait is prepareWait for a wait that any number of connections may share. The current command has no reply yet.
+func (c *connection) prepareLongWait() {
+	c.prepareWait()
+	c.dropBuffersAbove(maxRetainedSize)
+}
+
 // sendOutput writes the buffered replies, or queues them if earlier ones are unsent or the socket is full.
 // It never blocks, because many clients send a whole pipeline before they read.
 func (c *connection) sendOutput() {

@@ -122,6 +122,7 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 	case spec.FirstKey == 0 || spec.Flags&command.FlagTransaction != 0:
 		if !isNonBlocking(spec, arguments) {
 			c.socket.LeaveLoop()
+			c.dropBuffersAbove(maxRetainedSize) // The handler may wait.
 		}
 		defer c.publishIdentity()
 		return handlers[spec.Name](c, arguments)

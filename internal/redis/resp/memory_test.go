@@ -3,8 +3,12 @@ package resp
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/base/eventloop"
+	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
 func TestSmallCommandsSucceedWhileOthersHoldAllMemory(t *testing.T) {
@@ -28,4 +32,14 @@ func TestConnectionKeepsNoLargeBufferAboveHalfTheMemoryLimit(t *testing.T) {
 	defer c.server.memory.addUsage(-c.server.memory.limit)
 	c.yieldProcessor()
 	require.Nil(t, c.values)
+}
+
+func TestScriptWithoutKeysWaitsWithoutALargeBuffer(t *testing.T) {
+	server := startSite(t, Options{AnswerTimeout: time.Millisecond}).servers[0]
+	require.NoError(t, server.longScripts.Acquire(t.Context(), 1))
+	c := &connection{server: server, workspace: &workspace{output: make([]byte, 0, 3<<20)}, session: session{protocol: 2}}
+	c.socket.Socket = new(eventloop.Socket)
+	err := c.handleKeylessScript([][]byte{[]byte("eval_ro"), []byte("return string.rep('x', 3000000)"), []byte("0")})
+	require.ErrorIs(t, err, command.ErrTooManyLongScripts)
+	require.LessOrEqual(t, cap(c.output), maxRetainedSize)
 }

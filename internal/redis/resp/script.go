@@ -18,7 +18,7 @@ func (c *connection) authorizeAndResolveScript(spec *command.Spec, arguments [][
 	if c.hasFurtherInput { // One short script may run on the event loop, but not a pipeline of them.
 		c.socket.LeaveLoop()
 	}
-	spec, compiled, scriptError := c.server.scripts.ResolveScript(spec, arguments, c.prepareWait)
+	spec, compiled, scriptError := c.server.scripts.ResolveScript(spec, arguments, c.prepareLongWait)
 	switch err := c.authorizeCommand(spec, arguments); {
 	case err != nil:
 		return spec, nil, err
@@ -73,7 +73,7 @@ func (c *connection) evaluateKeylessRequest(request *command.Request) error {
 	now := clock.Interval{Earliest: unixTime, Latest: unixTime}
 	reply := request.EvaluateShortRead(nil, now)
 	if reply == nil {
-		c.prepareWait()
+		c.prepareLongWait()
 		ctx, cancel := context.WithDeadline(context.Background(), c.getReceiveTime().Add(c.server.options.AnswerTimeout))
 		defer cancel()
 		if c.server.longScripts.Acquire(ctx, 1) != nil {

@@ -195,6 +195,7 @@ func NewServer(backend Backend, options Options) (*Server, error) {
 		scopes:       scopeTracker{nodeID: options.NodeID, getSlotMap: backend.GetSlotMap},
 		connections:  make(map[*connection]struct{}),
 	}
+	server.scripts.Cache.MemoryBytes = options.MaxTotalMemory / 4
 	server.scopes.savedTags, server.scopes.hashesByTag = options.CursorTags, maps.Clone(options.CursorTags)
 	for _, index := range options.FormerRanges {
 		server.scopes.addOwnRange(index)

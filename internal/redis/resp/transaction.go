@@ -125,7 +125,7 @@ func (c *connection) handleExec([][]byte) error {
 	case err != nil:
 		return err
 	case c.watchSet.hasFailed || len(c.watchSet.watches) > 0 && c.server.locateKeyspace(c.watchSet.watches[0].Key) != c.watchSet.keyspace:
-		c.prepareWait()
+		c.prepareLongWait()
 		time.Sleep(FailedWatchDelay - time.Since(c.socket.arrivals.GetArrivalTime()))
 		c.output = command.AppendNullArray(c.output, c.protocol)
 	case len(request.Keys) == 0:

@@ -1,12 +1,13 @@
 package script
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 )
 
-// maxCacheSize bounds the sum of estimateMemory over a Cache.
-const maxCacheSize = 32 << 20
+// These bound the sum of estimateMemory over a Cache, whatever its MemoryBytes.
+const minCacheSize, maxCacheSize = 1 << 20, 32 << 20
 
 // estimateMemory is in bytes. Like the cost of Compile, the memory grows with tokens and source bytes.
 func (s *Script) estimateMemory() int { return 1024 + 4*s.CompileStepCount + len(s.Source) }
@@ -14,7 +15,9 @@ func (s *Script) estimateMemory() int { return 1024 + 4*s.CompileStepCount + len
 // Cache holds compiled scripts, and evicts by the second-chance algorithm. The zero Cache is empty. Its methods are
 // safe for concurrent use.
 type Cache struct {
-	entries sync.Map // From SHA to *cacheEntry.
+	// MemoryBytes, unless zero, is the cache's share of the memory limit. It is set before the first use.
+	MemoryBytes int
+	entries     sync.Map // From SHA to *cacheEntry.
 
 	mutex sync.Mutex    // Guards changes of entries, and the following fields.
 	queue []*cacheEntry // The candidates for eviction, in order.
@@ -60,7 +63,8 @@ func (c *Cache) addScript(script *Script) {
 	if _, isPresent := c.entries.LoadOrStore(script.SHA, added); isPresent {
 		return
 	}
-	for c.size += script.estimateMemory(); c.size > maxCacheSize; {
+	sizeLimit := min(max(cmp.Or(c.MemoryBytes, maxCacheSize), minCacheSize), maxCacheSize)
+	for c.size += script.estimateMemory(); c.size > sizeLimit && len(c.queue) > 0; {
 		oldest := c.queue[0]
 		c.queue[0], c.queue = nil, c.queue[1:]
 		if oldest.isUsed.Swap(false) {

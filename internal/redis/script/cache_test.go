@@ -27,3 +27,13 @@ func TestCacheEvictsUnusedScripts(t *testing.T) {
 	cache.FlushScripts()
 	require.Nil(t, cache.GetScript(used.SHA))
 }
+
+func TestCacheStaysWithinItsShareOfTheMemory(t *testing.T) {
+	cache := Cache{MemoryBytes: 2 * minCacheSize}
+	for index := range 100 {
+		script, err := cache.LoadScript(fmt.Appendf(nil, "return %d%s", index, strings.Repeat(" ", 60_000)))
+		require.NoError(t, err)
+		require.Same(t, script, cache.GetScript(script.SHA))
+		require.LessOrEqual(t, cache.size, cache.MemoryBytes)
+	}
+}

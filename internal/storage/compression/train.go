@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -16,13 +17,20 @@ const (
 	maxContentSize   = 16 << 10
 	seedSize         = 8
 	maxSubstringSize = 256
+	// maxOccurrenceCount bounds the occurrences that are in memory at once. Samples of few templates have one for each byte.
+	maxOccurrenceCount = 1 << 17
 )
+
+// trainingMutex keeps the memory of training independent of the number of engines.
+var trainingMutex sync.Mutex
 
 // Train returns the content of a dictionary for samples, or nil if they share too little. The result is deterministic.
 //
 // It consists of statistics over all samples, and of substrings that each occur whole in MinSharingCount samples. The trainers of
 // zstd copy whole segments of single samples, which would keep the data of a deleted key.
 func Train(samples [][]byte) []byte {
+	trainingMutex.Lock()
+	defer trainingMutex.Unlock()
 	substrings := findSharedSubstrings(samples)
 	slices.Reverse(substrings) // The end of a dictionary has the shortest offsets.
 	content, err := zstd.BuildDict(zstd.BuildDictOptions{ID: 1, Contents: samples, History: bytes.Join(substrings, nil), Offsets: [3]int{1, 4, 8}, Level: zstd.SpeedFastest})
@@ -35,20 +43,25 @@ func Train(samples [][]byte) []byte {
 // occurrence is a position in a sample.
 type occurrence struct{ sampleIndex, offset int32 }
 
-// seed is a substring of seedSize bytes, with its first occurrence in each sample.
+// seed is a substring of seedSize bytes.
 type seed struct {
-	text        uint64
-	occurrences []occurrence
+	text                         uint64
+	sampleCount, lastSampleIndex int32
 }
 
 // findSharedSubstrings extends each seed that no earlier result contains, from the most frequent one on.
 func findSharedSubstrings(samples [][]byte) (substrings [][]byte) {
 	isCovered, size := map[uint64]bool{}, 0
-	for _, next := range findSeeds(samples) {
+	seeds, batch := findSeeds(samples), map[uint64][]occurrence{}
+	for index, next := range seeds {
 		if isCovered[next.text] {
 			continue
 		}
-		substring := extendSeed(samples, next.occurrences)
+		if batch[next.text] == nil {
+			clear(batch)
+			findOccurrences(samples, seeds[index:], isCovered, batch)
+		}
+		substring := extendSeed(samples, batch[next.text])
 		if size += len(substring); size > maxContentSize {
 			break
 		}
@@ -60,30 +73,47 @@ func findSharedSubstrings(samples [][]byte) (substrings [][]byte) {
 	return substrings
 }
 
+// findOccurrences adds the first uncovered seeds to batch, each with its first occurrence in each sample.
+func findOccurrences(samples [][]byte, seeds []seed, isCovered map[uint64]bool, batch map[uint64][]occurrence) {
+	for index, count := 0, 0; index < len(seeds) && count < maxOccurrenceCount; index++ {
+		if next := seeds[index]; !isCovered[next.text] {
+			batch[next.text], count = make([]occurrence, 0, next.sampleCount), count+int(next.sampleCount)
+		}
+	}
+	visitSeeds(samples, func(text uint64, at occurrence) {
+		if known := batch[text]; known != nil && (len(known) == 0 || known[len(known)-1].sampleIndex != at.sampleIndex) {
+			batch[text] = append(known, at)
+		}
+	})
+}
+
 // findSeeds returns the seeds of at least MinSharingCount samples, by falling count.
-func findSeeds(samples [][]byte) (seeds []seed) {
+func findSeeds(samples [][]byte) []seed {
 	// Most substrings are unique. Hashed counts exclude them at a fraction of the cost of a map.
 	const hashBitCount = 20
-	counts := make([]uint8, 1<<hashBitCount)
+	counts, frequentCount := make([]uint8, 1<<hashBitCount), 0
 	getCount := func(text uint64) *uint8 { return &counts[text*0x9e3779b97f4a7c15>>(64-hashBitCount)] }
 	visitSeeds(samples, func(text uint64, _ occurrence) {
 		if count := getCount(text); int(*count) < MinSharingCount {
-			*count++
+			if *count++; int(*count) == MinSharingCount {
+				frequentCount++
+			}
 		}
 	})
-	indexes := map[uint64]int{}
+	capacity := frequentCount + frequentCount/4 // Some seeds share a count.
+	seeds, indexes := make([]seed, 0, capacity), make(map[uint64]int32, capacity)
 	visitSeeds(samples, func(text uint64, at occurrence) {
 		if int(*getCount(text)) < MinSharingCount {
 			return
 		}
 		if index, isKnown := indexes[text]; !isKnown {
-			indexes[text], seeds = len(seeds), append(seeds, seed{text, []occurrence{at}})
-		} else if known := seeds[index].occurrences; known[len(known)-1].sampleIndex != at.sampleIndex {
-			seeds[index].occurrences = append(known, at)
+			indexes[text], seeds = int32(len(seeds)), append(seeds, seed{text, 1, at.sampleIndex})
+		} else if known := &seeds[index]; known.lastSampleIndex != at.sampleIndex {
+			known.sampleCount, known.lastSampleIndex = known.sampleCount+1, at.sampleIndex
 		}
 	})
-	seeds = slices.DeleteFunc(seeds, func(next seed) bool { return len(next.occurrences) < MinSharingCount })
-	slices.SortStableFunc(seeds, func(a, b seed) int { return cmp.Compare(len(b.occurrences), len(a.occurrences)) })
+	seeds = slices.DeleteFunc(seeds, func(next seed) bool { return next.sampleCount < MinSharingCount })
+	slices.SortStableFunc(seeds, func(a, b seed) int { return cmp.Compare(b.sampleCount, a.sampleCount) })
 	return seeds
 }
 

@@ -80,18 +80,21 @@ func (s *Store) writeHint(sealed *segment) error {
 	return errors.Join(err, file.Close())
 }
 
-// buildHint returns nil if the hint exceeds the size of a record.
+// getMaxHintBytes fits a record, and the memory of replay, which holds a hint and its decoded form at once.
+func (s *Store) getMaxHintBytes() int64 { return min(record.MaxUpdateBytes/2, s.getDecoderBytes()) }
+
+// buildHint returns nil if the hint exceeds getMaxHintBytes.
 func (s *Store) buildHint(sealed *segment) (record.Record, error) {
 	sample, err := sampleSegment(sealed.file, sealed.size)
 	if err != nil {
 		return nil, err
 	}
-	hint := record.AppendIntegers(record.BeginRecord(make([]byte, 0, sealed.size/16), record.HintKind, 0), uint64(sample.size), sample.digest)
+	hint := record.AppendIntegers(record.BeginRecord(make([]byte, 0, min(sealed.size/16, s.getMaxHintBytes())), record.HintKind, 0), uint64(sample.size), sample.digest)
 	reader := record.Reader{File: s.newSequentialReader(sealed, &s.hintYielder)}
 	if _, err := reader.ReadAfterOwner(); err != nil {
 		return nil, sealed.wrapError(reader.Offset, err)
 	}
-	if hint, err = s.appendIndexChanges(hint, sealed, &reader, sealed.size, record.MaxUpdateBytes/2); err != nil || reader.Offset < sealed.size {
+	if hint, err = s.appendIndexChanges(hint, sealed, &reader, sealed.size, int(s.getMaxHintBytes())); err != nil || reader.Offset < sealed.size {
 		return nil, err
 	}
 	record.FinishRecord(hint)
@@ -128,9 +131,9 @@ func (s *Store) appendIndexChanges(hint []byte, source *segment, reader *record.
 	return hint, nil
 }
 
-// readHint returns nil unless the segment has a valid hint.
+// readHint returns nil unless the segment has a valid hint. The last batch may take a hint beyond getMaxHintBytes.
 func (s *Store) readHint(replayed *segment) record.Record {
-	content, err := disk.ReadPrefix(s.fileSystem, s.getPath(replayed.getHintName()), record.MaxUpdateBytes)
+	content, err := disk.ReadPrefix(s.fileSystem, s.getPath(replayed.getHintName()), 2*s.getMaxHintBytes())
 	if err != nil || !record.Record(content).IsValid() {
 		return nil
 	}

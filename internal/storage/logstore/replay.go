@@ -3,46 +3,74 @@ package logstore
 import (
 	"cmp"
 	"errors"
+	"math"
 	"runtime"
 	"sync"
+	"unsafe"
 
 	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
-// maxOpenWorkerCount goroutines saturate a disk. It bounds the memory of the segments that are decoded and not applied yet.
+// maxOpenWorkerCount goroutines saturate a disk.
 const maxOpenWorkerCount = 8
 
 func getOpenWorkerCount(taskCount int) int {
 	return min(runtime.GOMAXPROCS(0), maxOpenWorkerCount, taskCount)
 }
 
-// decodedSegment is the effect of a log segment on the index.
+// getDecoderBytes returns one decoder's share of Options.ReplayBytes.
+func (s *Store) getDecoderBytes() int64 {
+	return cmp.Or(s.options.ReplayBytes, math.MaxInt64/4) / int64(getOpenWorkerCount(maxOpenWorkerCount))
+}
+
+const (
+	decodedHeaderBytes = int64(unsafe.Sizeof(record.UpdateHeader{}))
+	decodedEntryBytes  = int64(unsafe.Sizeof(rangeEntry{}))
+)
+
+// decodedSegment is the effect of a log segment on the index, or of its next batches if isPartial is set.
 type decodedSegment struct {
 	source *segment
 	reader record.Reader
 	batch  replayedBatch
 	// partitions has the updates in the order of the log, by range ID modulo its length.
 	partitions         []replayedBatch
+	decodedBytes       int64 // Of partitions.
 	decoding, applying sync.WaitGroup
 
-	startErr, err               error // Of the start record, and of the rest.
-	previousEnd, previousDigest uint64
-	hasPreviousDigest           bool              // Format 1 has none.
-	endAddress                  record.LogAddress // Of the valid batches.
-	sample                      segmentSample     // Up to endAddress.
-	isHinted, isDamaged         bool
+	startErr, err                  error // Of the start record, and of the rest.
+	previousEnd, previousDigest    uint64
+	hasPreviousDigest              bool              // Format 1 has none.
+	endAddress                     record.LogAddress // Of the valid batches.
+	isHinted, isDamaged, isPartial bool
 }
 
 func (d *decodedSegment) addHeader(header record.UpdateHeader) {
 	partition := &d.partitions[int(header.RangeID)%len(d.partitions)]
 	header.WriteCount = 0 // The moves that follow a header belong to any range.
 	partition.headers = append(partition.headers, header)
+	d.decodedBytes += decodedHeaderBytes + int64(len(header.State.Metadata))
 }
 
 func (d *decodedSegment) addEntry(added *rangeEntry) {
 	partition := &d.partitions[int(added.rangeID)%len(d.partitions)]
 	partition.entries = append(partition.entries, *added)
 	partition.headers[len(partition.headers)-1].WriteCount++
+	d.decodedBytes += decodedEntryBytes
+}
+
+// resetPartitions waits until they are applied. It reuses their buffers, unless skewed ranges have enlarged one after another.
+func (d *decodedSegment) resetPartitions(decoderBytes int64) {
+	d.applying.Wait()
+	var capacityBytes int64
+	for index, partition := range d.partitions {
+		capacityBytes += int64(cap(partition.headers))*decodedHeaderBytes + int64(cap(partition.entries))*decodedEntryBytes
+		if clear(partition.headers); capacityBytes > decoderBytes+decoderBytes/2 {
+			partition = replayedBatch{}
+		}
+		d.partitions[index] = replayedBatch{d.source.segmentIndex, append(partition.headers[:0], record.UpdateHeader{}), partition.entries[:0]}
+	}
+	d.decodedBytes, d.isPartial = 0, false
 }
 
 // replaySegments applies the longest valid prefix of the log after the checkpoint, and returns its end.
@@ -79,6 +107,14 @@ func (s *Store) replaySegments() (endAddress record.LogAddress, _ error) {
 				err = s.decodeContent(d)
 			}
 		}
+		for err == nil && d.isPartial {
+			appliers.queueSegment(d)
+			d.resetPartitions(s.getDecoderBytes())
+			err = s.decodeBatches(d)
+		}
+		if err == nil {
+			previous, err = sampleSegment(replayed.file, int64(d.endAddress-replayed.getAddress(0)))
+		}
 		if err != nil {
 			return 0, replayed.wrapError(d.reader.Offset, err)
 		}
@@ -89,7 +125,7 @@ func (s *Store) replaySegments() (endAddress record.LogAddress, _ error) {
 			s.lastDamagedNumber = replayed.number
 		}
 		appliers.queueSegment(d)
-		endAddress, previous = d.endAddress, d.sample
+		endAddress = d.endAddress
 		startDecoding(index + workerCount)
 	}
 	return endAddress, nil
@@ -97,11 +133,8 @@ func (s *Store) replaySegments() (endAddress record.LogAddress, _ error) {
 
 // decodeSegment changes nothing but d, whose buffers it reuses.
 func (s *Store) decodeSegment(d *decodedSegment, source *segment) {
-	d.applying.Wait()
 	d.source, d.err, d.isHinted, d.isDamaged = source, nil, false, false
-	for index, partition := range d.partitions {
-		d.partitions[index] = replayedBatch{source.segmentIndex, append(partition.headers[:0], record.UpdateHeader{}), partition.entries[:0]}
-	}
+	d.resetPartitions(s.getDecoderBytes())
 	d.reader.ResetTo(source.file)
 	d.reader.ChunkBytes = min(record.GetChunkBytes(source.size), sampleBytes)
 	var start record.Record
@@ -115,24 +148,23 @@ func (s *Store) decodeSegment(d *decodedSegment, source *segment) {
 }
 
 // decodeContent decodes what follows the start record.
-func (s *Store) decodeContent(d *decodedSegment) (err error) {
+func (s *Store) decodeContent(d *decodedSegment) error {
 	if hint := s.readHint(d.source); hint != nil {
 		d.isHinted = hint.GetKind() == record.HintKind // Otherwise truncateLog removes it, so that a downgrade does not replay it.
-		d.endAddress, err = d.source.getAddress(d.source.size), d.decodeHint(hint)
-	} else {
-		err = s.decodeBatches(d)
+		d.endAddress = d.source.getAddress(d.source.size)
+		return d.decodeHint(hint)
 	}
-	if err == nil {
-		d.sample, err = sampleSegment(d.source.file, int64(d.endAddress-d.source.getAddress(0)))
-	}
-	return err
-}
-
-// decodeBatches ends at the first invalid batch that no summary replaces.
-func (s *Store) decodeBatches(d *decodedSegment) error {
 	d.reader.File = &prefetchingReader{file: d.source.file, distance: 8 * record.ReadChunkBytes}
 	d.reader.ChunkBytes = record.GetChunkBytes(d.source.size)
-	for {
+	return s.decodeBatches(d)
+}
+
+// decodeBatches ends at the first invalid batch that no summary replaces. If d fills up before, it sets isPartial.
+func (s *Store) decodeBatches(d *decodedSegment) error {
+	for decoderBytes := s.getDecoderBytes(); ; {
+		if d.isPartial = d.decodedBytes > decoderBytes; d.isPartial {
+			return nil
+		}
 		d.endAddress = d.source.getAddress(d.reader.Offset)
 		if err := s.readBatch(&d.reader, d.source.segmentIndex, &d.batch); errors.Is(err, record.ErrInvalidRecord) {
 			if isDecoded, err := s.decodeSummary(d, d.endAddress); !isDecoded || err != nil {

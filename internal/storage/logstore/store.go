@@ -51,6 +51,8 @@ type Options struct {
 	MaxBacklogBytes int64
 	// MaxRecentBytes bounds the garbage that a small store keeps because of a high write rate.
 	MaxRecentBytes int64
+	// ReplayBytes, unless zero, bounds the updates that Open has decoded and not applied.
+	ReplayBytes int64
 	// FileSystem is disk.OS if nil.
 	FileSystem disk.FileSystem
 	Ownership  storage.Ownership
@@ -82,6 +84,7 @@ func NewOptions(memoryLimit int64) Options {
 	return Options{
 		CacheBytes: cacheBytes, SharedBytes: sharedBytes, RecordSharedBytes: func(cacheBytes int64) { debug.SetMemoryLimit(limits.GetHeapBytes() - cacheBytes) },
 		MaxBacklogBytes: min(memoryLimit/16, 64<<20), MaxRecentBytes: memoryLimit / 2, ShouldYield: runtime.GOMAXPROCS(0) == 1,
+		ReplayBytes: limits.GetScalableMemoryBytes() / 8,
 	}
 }
 
