@@ -32,6 +32,11 @@ func (op *operation) chooseForwardTarget() *peer {
 			return target
 		}
 	}
+	if op.sender != nil && !op.needsEntry { // The sender had no lease, and could not forward the read again.
+		if target := op.chooseTargetExcept(func(p *peer) bool { return wasTried(p) || p == op.sender }); target != nil {
+			return target
+		}
+	}
 	return op.chooseTargetExcept(wasTried)
 }
 
