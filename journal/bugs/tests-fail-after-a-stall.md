@@ -14,6 +14,10 @@
 `stalltest.Run` measures how late a goroutine of the process runs. It repeats a failed scenario only if those delays added up to 100 ms before the failure, and at most four times.
 Every assertion is unchanged. Virtual time would be better, but the proxy's event loops need real sockets, which `testing/synctest` cannot wait for.
 
+**Review.** Each test caught a planted bug, the two recovery tests through their shared check, with one exception: `TestRunAvoidsFailedNode` passes without any avoidance, and did so before.
+A repetition can hide an intermittent bug on a starved machine: one that showed in half of the attempts failed 13 of 24 runs on idle CPUs, but 3 of 24 beside 30 busy loops.
+The recovery tests had come to accept any error before `CLUSTERDOWN`, and now accept only `TRYAGAIN` and `UNCERTAIN`.
+
 ## A bug that the last test revealed
 
 Both ends of a peer connection have the same handshake timeout. If the acceptor's ended first, the dialler saw `EOF`, and tried again with full segments, so an MTU black hole delayed the connection by up to 12 s more.
