@@ -18,15 +18,30 @@ const (
 	maxKnownScriptCount = 4096
 )
 
-// scriptClass is the predicted cost of a request's scripts. Its value is the credit that they must leave to lower classes.
+// scriptClass ranks a request's scripts by their predicted cost and by how their client sends them.
 type scriptClass uint8
 
 const (
 	shortScript scriptClass = iota
 	unknownScript
+	// batchScript is a short script of a connection that sends batches.
+	batchScript
 	longScript
+	// bulkScript is any script of a connection in bulk mode.
+	bulkScript
 	scriptClassCount
 )
+
+// reservedScriptCredit is the credit that each class must leave to those before it.
+var reservedScriptCredit = [scriptClassCount]Cost{unknownScript: 1, batchScript: 1.5, longScript: 2, bulkScript: 2.5}
+
+// ScriptRequest describes the scripts of a request.
+type ScriptRequest struct {
+	// Hash identifies the scripts, whose last run predicts their cost.
+	Hash uint64
+	// IsBatch and IsBulkMode describe the connection. With either, the origin resubmits a refused request.
+	IsBatch, IsBulkMode bool
+}
 
 // ScriptBudget limits the time that a leader's engine spends on scripts. Those whose last run was short go first, so a flood
 // of long ones does not displace them. The zero value is ready.
@@ -39,23 +54,29 @@ type ScriptBudget struct {
 	shedsUntil [scriptClassCount]clock.Instant
 }
 
-func (b *ScriptBudget) getClass(scriptHash uint64) scriptClass {
-	if class, isKnown := b.classes[scriptHash]; isKnown {
+func (b *ScriptBudget) getClass(request ScriptRequest) scriptClass {
+	switch class, isKnown := b.classes[request.Hash]; {
+	case request.IsBulkMode:
+		return bulkScript
+	case !isKnown:
+		return unknownScript
+	case request.IsBatch && class == shortScript:
+		return batchScript
+	default:
 		return class
 	}
-	return unknownScript
 }
 
-// HasCapacity reports whether the scripts that scriptHash identifies may run now.
-func (b *ScriptBudget) HasCapacity(now clock.Instant, scriptHash uint64) bool {
-	class, unitRate := b.getClass(scriptHash), 1/MaxVisibilityGrid.Seconds()
+// HasCapacity reports whether the scripts of request may run now.
+func (b *ScriptBudget) HasCapacity(now clock.Instant, request ScriptRequest) bool {
+	class, unitRate := b.getClass(request), 1/MaxVisibilityGrid.Seconds()
 	credit, shortCredit := b.bucket.addCredit(now, scriptBurstCost*unitRate, MaxVisibilityGrid), b.shortBucket.addCredit(now, unitRate, MaxVisibilityGrid)
-	return credit > Cost(class) || class == shortScript && shortCredit > 0
+	return credit > reservedScriptCredit[class] || class == shortScript && shortCredit > 0
 }
 
 // DecideRefusal reports whether scripts that have lacked capacity for delay are refused. Otherwise they keep waiting.
-func (b *ScriptBudget) DecideRefusal(now clock.Instant, scriptHash uint64, delay time.Duration) bool {
-	shedsUntil := &b.shedsUntil[b.getClass(scriptHash)]
+func (b *ScriptBudget) DecideRefusal(now clock.Instant, request ScriptRequest, delay time.Duration) bool {
+	shedsUntil := &b.shedsUntil[b.getClass(request)]
 	if delay <= maxScriptDelay && now >= *shedsUntil {
 		return false
 	}
@@ -64,8 +85,9 @@ func (b *ScriptBudget) DecideRefusal(now clock.Instant, scriptHash uint64, delay
 }
 
 // RecordRun charges cost, which includes a compilation. isShort is about the run alone.
-func (b *ScriptBudget) RecordRun(scriptHash uint64, cost Cost, isShort bool) {
-	if b.getClass(scriptHash) == shortScript && b.shortBucket.credit > 0 {
+func (b *ScriptBudget) RecordRun(request ScriptRequest, cost Cost, isShort bool) {
+	scriptHash := request.Hash
+	if b.getClass(request) == shortScript && b.shortBucket.credit > 0 {
 		b.shortBucket.credit -= cost
 	}
 	if b.bucket.credit -= cost; b.classes == nil || len(b.classes) >= maxKnownScriptCount {

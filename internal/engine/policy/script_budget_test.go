@@ -11,16 +11,16 @@ import (
 
 // A failed compilation costs a whole step limit, however short the run is.
 func TestRepeatedCompilationsLeaveCapacityForShortScripts(t *testing.T) {
-	const debitHash, largeScriptHash = 1, 2
+	debit, largeScript := ScriptRequest{Hash: 1}, ScriptRequest{Hash: 2}
 	budget, now := new(ScriptBudget), clock.Instant(0).Add(time.Hour)
-	require.True(t, budget.HasCapacity(now, debitHash))
-	budget.RecordRun(debitHash, 0.1, true)
-	for budget.HasCapacity(now, largeScriptHash) {
-		budget.RecordRun(largeScriptHash, 2.1, true)
+	require.True(t, budget.HasCapacity(now, debit))
+	budget.RecordRun(debit, 0.1, true)
+	for budget.HasCapacity(now, largeScript) {
+		budget.RecordRun(largeScript, 2.1, true)
 	}
 	debitCount := 0
-	for ; debitCount < 100 && budget.HasCapacity(now, debitHash); debitCount++ {
-		budget.RecordRun(debitHash, 1.0/32, true)
+	for ; debitCount < 100 && budget.HasCapacity(now, debit); debitCount++ {
+		budget.RecordRun(debit, 1.0/32, true)
 	}
 	require.Equal(t, 32, debitCount)
 }

@@ -25,19 +25,23 @@ type scriptState struct {
 	longReads []*readLoad
 }
 
+func describeScripts(request *command.Request) policy.ScriptRequest {
+	return policy.ScriptRequest{Hash: request.HashScripts(), IsBatch: request.Priority == command.BulkPriority, IsBulkMode: request.Priority == command.LowPriority}
+}
+
 // hasCapacityForScripts reports whether p may be evaluated now. Otherwise it may mark p as refused.
 func (v *voter) hasCapacityForScripts(p *proposal) bool {
 	if !p.request.HasScript {
 		return true
 	}
-	e, scriptHash := v.replica.engine, p.request.HashScripts()
-	if e.scripts.budget.HasCapacity(e.clock.now, scriptHash) && e.pinScripts(p) {
+	e, scripts := v.replica.engine, describeScripts(p.request)
+	if e.scripts.budget.HasCapacity(e.clock.now, scripts) && e.pinScripts(p) {
 		return true
 	}
 	if e.scripts.compiling == p {
 		return false
 	}
-	p.isRefused = e.scripts.budget.DecideRefusal(e.clock.now, scriptHash, e.clock.now.Sub(max(p.receivedAt, v.leader.electedAt)))
+	p.isRefused = e.scripts.budget.DecideRefusal(e.clock.now, scripts, e.clock.now.Sub(max(p.receivedAt, v.leader.electedAt)))
 	return false
 }
 
@@ -64,7 +68,7 @@ func (e *Engine) pinScripts(p *proposal) (isPinned bool) {
 func (s *scriptState) recordEvaluation(request *command.Request, cost command.ScriptCost) {
 	if request.HasScript {
 		stepCount := cost.RunStepCount + cost.CompileStepCount
-		s.budget.RecordRun(request.HashScripts(), policy.Cost(stepCount)/script.MaxStepCount, cost.IsShort())
+		s.budget.RecordRun(describeScripts(request), policy.Cost(stepCount)/script.MaxStepCount, cost.IsShort())
 	}
 }
 
