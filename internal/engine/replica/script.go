@@ -32,8 +32,12 @@ func describeScripts(request *command.Request) policy.ScriptRequest {
 // hasCapacityForScripts reports whether p may be evaluated now. Otherwise it may mark p as refused.
 func (v *voter) hasCapacityForScripts(p *proposal) bool {
 	if !p.request.HasScript {
-		return true
+		return !p.request.HasPatternMatch || v.checkScriptBudget(p)
 	}
+	return v.checkScriptBudget(p)
+}
+
+func (v *voter) checkScriptBudget(p *proposal) (hasCapacity bool) {
 	e, scripts := v.replica.engine, describeScripts(p.request)
 	if e.scripts.budget.HasCapacity(e.clock.now, scripts) && e.pinScripts(p) {
 		return true
@@ -66,8 +70,8 @@ func (e *Engine) pinScripts(p *proposal) (isPinned bool) {
 }
 
 func (s *scriptState) recordEvaluation(request *command.Request, cost command.ScriptCost) {
-	if request.HasScript {
-		stepCount := cost.RunStepCount + cost.CompileStepCount
+	if request.HasScript || request.HasPatternMatch {
+		stepCount := cost.RunStepCount + cost.CompileStepCount + cost.MatchStepCount
 		s.budget.RecordRun(describeScripts(request), policy.Cost(stepCount)/script.MaxStepCount, cost.IsShort())
 	}
 }

@@ -20,7 +20,7 @@ func CanCombine(first, second *Request) bool {
 // isQueueable is false for a script, because the scripts of a transaction share one step limit, and likewise for a
 // pattern match and maxWork.
 func (r *Request) isQueueable() bool {
-	return r.kind == kindSingle && r.operations[0].spec.Flags&(FlagTransaction|FlagScript) == 0 && r.operations[0].pattern == nil
+	return r.kind == kindSingle && r.operations[0].spec.Flags&(FlagTransaction|FlagScript) == 0 && !r.HasPatternMatch
 }
 
 // CanCombineReads reports whether requests, which is not empty, are reads whose combined reply fits in any case.

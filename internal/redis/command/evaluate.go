@@ -193,7 +193,8 @@ func (e *evaluation) runCommand(o *operation) error {
 			records[index].Version = max(records[index].Version, e.entryIndex)
 		}
 	}
-	e.work += o.estimateMatchWork(&records[0])
+	work := o.estimateMatchWork(&records[0])
+	e.work, e.scriptCost.MatchStepCount = e.work+work, e.scriptCost.MatchStepCount+work/matchWorkPerStep
 	e.reply = o.spec.read(e.reply, e.protocol, o.arguments, records, e.now)
 	return nil
 }

@@ -18,6 +18,8 @@ const (
 	MaxPatternSize = 1024
 	// maxMatchCost bounds that product for all names of a hash. One unit of it takes matchWork.
 	maxMatchCost, matchWork = 32 << 20, 8
+	// matchWorkPerStep converts the work of a match that backtracks throughout to the steps of a script.
+	matchWorkPerStep = 32
 )
 
 // fieldParts selects what a reply has of each field.

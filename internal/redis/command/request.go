@@ -51,6 +51,8 @@ type Request struct {
 	NeedsVersion10 bool
 	// HasScript is set if one of the commands has FlagScript.
 	HasScript bool
+	// HasPatternMatch is set if one of the commands matches a pattern against the field names of a hash.
+	HasPatternMatch bool
 
 	// User is the name of the client's user, or empty. Only AppendWithUser encodes it.
 	User string
@@ -254,6 +256,7 @@ func Decode(data []byte) (*Request, error) {
 		}
 		request.NeedsVersion9 = request.NeedsVersion9 || request.operations[index].spec.Flags&FlagVersion9 != 0
 		request.HasScript = request.HasScript || request.operations[index].spec.Flags&FlagScript != 0
+		request.HasPatternMatch = request.HasPatternMatch || request.operations[index].pattern != nil
 	}
 	if call != nil {
 		request.attachCall(call)

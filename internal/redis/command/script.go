@@ -30,11 +30,12 @@ const (
 	errNoScript           Error = "NOSCRIPT No matching script."
 )
 
-// ScriptCost is the CPU time of the scripts of a request, in the steps of package script.
-type ScriptCost struct{ RunStepCount, CompileStepCount int }
+// ScriptCost is the CPU time of the scripts of a request, in the steps of package script. The pattern matches of its
+// other commands count too, because they can take as long.
+type ScriptCost struct{ RunStepCount, CompileStepCount, MatchStepCount int }
 
-// IsShort reports whether the scripts have run for at most MaxShortScriptStepCount steps.
-func (c ScriptCost) IsShort() bool { return c.RunStepCount <= MaxShortScriptStepCount }
+// IsShort reports whether the scripts and matches have run for at most MaxShortScriptStepCount steps.
+func (c ScriptCost) IsShort() bool { return c.RunStepCount+c.MatchStepCount <= MaxShortScriptStepCount }
 
 // resolveScriptSpec checks the key count of a script command. Without keys the command neither reads nor writes, and
 // has a Spec that says so.

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,4 +65,32 @@ func TestBulkScriptsLeaveCapacityForOtherShortScripts(t *testing.T) {
 		require.Positive(t, bulk.failureCount, "the load must exceed the budget")
 		require.Equal(t, replyCounts{successCount: callCount}, debits, "priority %d", priority)
 	}
+}
+
+func TestLeaderThrottlesSlowPatternMatches(t *testing.T) {
+	const callCount, maxRunCount = 40, 5 // The upper bound of a match's time is about 150 ms.
+	var setup, slowScans, laterScans replyCounts
+	runBudgetScript(t, func(s *simulation) {
+		for index := range 32 {
+			s.submitCounted(s.getNode(4), &setup, command.PipelinedPriority, encodeArguments("HSET", "hash", fmt.Sprint(strings.Repeat("a", 990), index), "1"))
+		}
+		submitScan := func(counts *replyCounts, pattern string) {
+			s.submitCounted(s.getNode(4), counts, command.UnpipelinedPriority, encodeArguments("HSCAN", "hash", "0", "MATCH", pattern), encodeArguments("PERSIST", "hash"))
+		}
+		s.runFor(answerTimeout)
+		for range callCount {
+			submitScan(&slowScans, "*"+strings.Repeat("b", 500))
+			s.runFor(10 * time.Millisecond)
+		}
+		s.runFor(answerTimeout)
+		for range callCount {
+			submitScan(&laterScans, "b*")
+		}
+		s.runFor(answerTimeout)
+	})
+	require.Zero(t, setup.failureCount)
+	require.Equal(t, callCount, slowScans.successCount+slowScans.failureCount)
+	require.Positive(t, slowScans.successCount)
+	require.LessOrEqual(t, slowScans.successCount, maxRunCount)
+	require.Equal(t, replyCounts{successCount: callCount}, laterScans)
 }
