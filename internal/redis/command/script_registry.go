@@ -1,18 +1,26 @@
 package command
 
 import (
+	"errors"
 	"fmt"
 	"strings"
-	"sync"
+	"time"
 
 	"github.com/leasekv/leasekv/internal/redis/script"
+)
+
+const (
+	// ErrCompilationTimeout refuses a command whose script has not had its turn to be compiled by the command's deadline.
+	ErrCompilationTimeout Error = "TRYAGAIN timeout while the script was waiting for its compilation"
+	// errLoadTimeout is that of SCRIPT LOAD. After TRYAGAIN, a library could resend a pipeline whose writes have been applied.
+	errLoadTimeout Error = "ERR timeout while the script was waiting for its compilation; load it again"
 )
 
 // ScriptRegistry has the scripts that the clients of one server have sent. It is safe for concurrent use.
 type ScriptRegistry struct {
 	Cache script.Cache
-	// Each mutex limits a flood of new scripts to one CPU. Small scripts do not wait for the sleeps of large ones.
-	quickCompileMutex, slowCompileMutex sync.Mutex
+	// Small scripts have their own queue, so that they do not wait for the sleeps of a large one.
+	quickCompilations, slowCompilations compilationQueue
 }
 
 var evalName, readOnlyEvalName = []byte("eval"), []byte("eval_ro")
@@ -29,8 +37,9 @@ func (s *Spec) FindScriptCommand(arguments [][]byte) (*Spec, [][]byte) {
 }
 
 // ResolveScript changes the script command in the resolved arguments to one with the source, and returns their new Spec.
-// It returns spec and a nil script for any other command, and with an error. It calls prepareToBlock before it compiles.
-func (r *ScriptRegistry) ResolveScript(spec *Spec, arguments [][]byte, prepareToBlock func()) (_ *Spec, compiled *script.Script, err error) {
+// It returns spec and a nil script for any other command, and with an error. Before it compiles it calls prepareToBlock,
+// which returns the deadline of the wait for other compilations.
+func (r *ScriptRegistry) ResolveScript(spec *Spec, arguments [][]byte, prepareToBlock func() time.Time) (_ *Spec, compiled *script.Script, err error) {
 	scriptSpec, scriptArguments := spec.FindScriptCommand(arguments)
 	switch {
 	case scriptSpec == nil:
@@ -62,28 +71,31 @@ func (r *ScriptRegistry) findScript(shaText []byte) (*script.Script, error) {
 	return nil, errNoScript
 }
 
-func (r *ScriptRegistry) loadScript(source []byte, prepareToBlock func()) (*script.Script, error) {
+func (r *ScriptRegistry) loadScript(source []byte, prepareToBlock func() time.Time) (*script.Script, error) {
 	if len(source) <= script.MaxSourceSize {
 		if compiled := r.Cache.GetScript(script.ComputeSHA(source)); compiled != nil {
 			return compiled, nil
 		}
 	}
-	prepareToBlock()
-	mutex := &r.quickCompileMutex
+	queue := &r.quickCompilations
 	if len(source) > script.MaxQuickSourceSize {
-		mutex = &r.slowCompileMutex
+		queue = &r.slowCompilations
 	}
-	mutex.Lock()
-	defer mutex.Unlock()
+	if !queue.acquireTurn(len(source), prepareToBlock()) {
+		return nil, ErrCompilationTimeout
+	}
+	defer queue.releaseTurn()
 	return r.Cache.LoadScript(source)
 }
 
-// ExecuteSubcommand appends the reply of SCRIPT. It may block.
-func (r *ScriptRegistry) ExecuteSubcommand(reply []byte, arguments [][]byte) ([]byte, error) {
+// ExecuteSubcommand appends the reply of SCRIPT. It may wait for other compilations until deadline.
+func (r *ScriptRegistry) ExecuteSubcommand(reply []byte, arguments [][]byte, deadline time.Time) ([]byte, error) {
 	switch name, operands := NormalizeOption(arguments[1]), arguments[2:]; {
 	case name == "LOAD" && len(operands) == 1:
-		compiled, err := r.loadScript(operands[0], func() {})
-		if err != nil {
+		compiled, err := r.loadScript(operands[0], func() time.Time { return deadline })
+		if errors.Is(err, ErrCompilationTimeout) {
+			return reply, errLoadTimeout
+		} else if err != nil {
 			return reply, err
 		}
 		return AppendBulk(reply, compiled.SHA.String()), nil

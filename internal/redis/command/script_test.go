@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -95,7 +96,7 @@ func TestOnceIdentifiesScriptInBothForms(t *testing.T) {
 	store, registry := testStore{}, new(ScriptRegistry)
 	runCommand := func(protocolVersion int, name, sourceOrSHA string) string {
 		arguments := buildScriptCommand("ONCE {a}id 10 "+name+" SOURCE 1 {a}1", sourceOrSHA)
-		_, _, _ = registry.ResolveScript(FindSpec(arguments[0]), arguments, func() {}) // In a transaction, the evaluation reports an error.
+		_, _, _ = registry.ResolveScript(FindSpec(arguments[0]), arguments, time.Now) // In a transaction, the evaluation reports an error.
 		request, err := ParseTransaction(protocolVersion, nil, [][][]byte{arguments})
 		require.NoError(t, err)
 		return store.execute(t, request, testTime)

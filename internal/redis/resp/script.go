@@ -2,6 +2,7 @@ package resp
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
@@ -18,7 +19,14 @@ func (c *connection) authorizeAndResolveScript(spec *command.Spec, arguments [][
 	if c.hasFurtherInput { // One short script may run on the event loop, but not a pipeline of them.
 		c.socket.LeaveLoop()
 	}
-	spec, compiled, scriptError := c.server.scripts.ResolveScript(spec, arguments, c.prepareLongWait)
+	isWrite := spec.Flags&command.FlagWrite != 0
+	spec, compiled, scriptError := c.server.scripts.ResolveScript(spec, arguments, func() time.Time {
+		c.prepareLongWait()
+		return c.computeDeadline(isWrite).startBy
+	})
+	if errors.Is(scriptError, command.ErrCompilationTimeout) { // Without the script, the permission that it needs is unknown.
+		return spec, nil, scriptError
+	}
 	switch err := c.authorizeCommand(spec, arguments); {
 	case err != nil:
 		return spec, nil, err
@@ -49,7 +57,7 @@ func (c *connection) handleScript(arguments [][]byte) (err error) {
 	if c.lacksScriptSupport() {
 		return command.ErrNeedsVersion9
 	}
-	c.output, err = c.server.scripts.ExecuteSubcommand(c.output, arguments)
+	c.output, err = c.server.scripts.ExecuteSubcommand(c.output, arguments, c.computeDeadline(false).answerAt)
 	return err
 }
 

@@ -31,7 +31,7 @@ func (s *simulation) submitArguments(p *process, handleReply func(string), argum
 	for _, argument := range arguments {
 		encoded = append(encoded, []byte(argument))
 	}
-	_, _, err := luaScripts.ResolveScript(command.FindSpec(encoded[0]), encoded, func() {})
+	_, _, err := luaScripts.ResolveScript(command.FindSpec(encoded[0]), encoded, func() time.Time { return time.Now().Add(time.Hour) })
 	s.requireNoError(err)
 	request, err := command.Parse(2, encoded)
 	s.requireNoError(err)
