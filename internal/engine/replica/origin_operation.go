@@ -194,7 +194,7 @@ func (e *Engine) admitOperation(op *operation) {
 }
 
 func (op *operation) getMemorySize() int64 {
-	return 2*int64(op.request.GetSize()) + rangelog.EntryOverhead
+	return 2*int64(op.request.GetExpandedSize()) + rangelog.EntryOverhead
 }
 
 // encodePayload returns a buffer that the next call overwrites. A copy would add half to the memory of a queued write.

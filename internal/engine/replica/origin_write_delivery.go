@@ -59,7 +59,7 @@ func (d proposalDelay) getEstimate(now clock.Instant) time.Duration {
 // getExpectedDelay returns the time that a write must have left. With less, it would probably end as UNCERTAIN.
 // A small write adds nothing to the queues, so it is tried anyway.
 func (w *writeWindow) getExpectedDelay(op *operation) time.Duration {
-	if w.usage.GetUsage() == 0 || op.request.GetSize() < 1<<10 {
+	if w.usage.GetUsage() == 0 || op.request.GetExpandedSize() < 1<<10 {
 		return 0
 	}
 	return w.proposalDelay.getEstimate(op.replica.engine.clock.now) * 3 / 2
@@ -78,7 +78,7 @@ func (op *operation) getExpectedSize() int {
 	if op.request.IsBlind {
 		return op.request.GetSize()
 	}
-	return op.request.GetSize() + op.replica.engine.origin.recentExpansion.GetMean(op.replica.engine.clock.now)
+	return max(op.request.GetExpandedSize(), op.request.GetSize()+op.replica.engine.origin.recentExpansion.GetMean(op.replica.engine.clock.now))
 }
 
 // recordDelivery measures the delay only while the node has enough writes to fill a link. Any other delay is a fault's.

@@ -99,6 +99,8 @@ type Request struct {
 	// These fields are for ConvertReply, and not a part of the wire form. isSingleCommand marks a transaction that
 	// stands for one command.
 	isLoggedRead, isSingleCommand bool
+	// offsetBytes is the result of sumWriteOffsets.
+	offsetBytes int
 }
 
 // QueueObserver counts the writes that wait for admission at their origin.
@@ -189,6 +191,9 @@ func (r *Request) GetName() string {
 // GetSize returns the number of bytes that Append appends.
 func (r *Request) GetSize() int { return len(r.encoded) }
 
+// GetExpandedSize is GetSize plus the bytes that the arguments show the written values to have beyond them.
+func (r *Request) GetExpandedSize() int { return len(r.encoded) + r.offsetBytes }
+
 func encodeRequest(protocol int, kind requestKind, call *Call, watches []Watch, commands [][][]byte) []byte {
 	capacity := 16
 	if call != nil {
@@ -258,7 +263,7 @@ func Decode(data []byte) (*Request, error) {
 		request.HasScript = request.HasScript || request.operations[index].spec.Flags&FlagScript != 0
 		request.HasPatternMatch = request.HasPatternMatch || request.operations[index].pattern != nil
 	}
-	if call != nil {
+	if request.offsetBytes = request.sumWriteOffsets(); call != nil {
 		request.attachCall(call)
 	}
 	return request, nil

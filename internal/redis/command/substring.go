@@ -62,6 +62,21 @@ func evaluateSetRange(e *evaluation, o *operation) error {
 	return nil
 }
 
+// sumWriteOffsets returns the sum over the keys of the highest offset at which SETRANGE writes. An entry has the whole value.
+func (r *Request) sumWriteOffsets() (sum int) {
+	var maxOffsets []int
+	for index := range r.operations {
+		if o := &r.operations[index]; o.offset > 0 && o.offset < MaxValueSize {
+			if maxOffsets == nil {
+				maxOffsets = make([]int, len(r.Keys))
+			}
+			increase := max(int(o.offset)-maxOffsets[o.keyIndexes[0]], 0)
+			sum, maxOffsets[o.keyIndexes[0]] = sum+increase, maxOffsets[o.keyIndexes[0]]+increase
+		}
+	}
+	return min(sum, MaxRequestSize)
+}
+
 // writeSubstring pads the value with zero bytes up to offset.
 func (e *evaluation) writeSubstring(o *operation, offset int64, substring []byte) error {
 	if offset > int64(MaxValueSize-len(substring)) {

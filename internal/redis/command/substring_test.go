@@ -52,6 +52,16 @@ func TestTransactionAboveWorkLimitChangesNothing(t *testing.T) {
 	require.Equal(t, maxWork+MaxValueSize, request.Evaluate([]storage.Record{{}}, testTime).Work)
 }
 
+func TestExpandedSizeCountsHighestOffsetOfEachKey(t *testing.T) {
+	var commands [][][]byte
+	for _, line := range []string{"SETRANGE a 100 x", "SETRANGE a 300 x", "SETRANGE a 200 x", "ONCE {a}id 9 SETRANGE {a}2 50 x", "SETRANGE a -1 x", "SETRANGE a 9999999 x"} {
+		commands = append(commands, splitArguments(line))
+	}
+	request, err := ParseTransaction(2, nil, commands)
+	require.NoError(t, err)
+	require.Equal(t, request.GetSize()+350, request.GetExpandedSize())
+}
+
 func TestWorkLimitCountsCommandsNestedInOnce(t *testing.T) {
 	var commands [][][]byte
 	for index := range 2 * maxRewriteCount {
