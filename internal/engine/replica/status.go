@@ -97,8 +97,9 @@ func describeExclusion(cause policy.SlowCause) status.Exclusion {
 func (r *replica) addToStatus(result *status.Protocol) {
 	e := r.engine
 	configured := e.cluster.GetVoters(r.id)
+	awaitsVoterChange := r.voter != nil && (r.voter.addition.roleEndsAt != 0 || r.voter.leader != nil && !slices.Equal(r.voter.log.LatestVoters, configured))
 	if r.isPlaced != r.state.IsLoaded || r.state.IsLoaded && (!slices.Equal(r.getVoters(), configured) || r.state.GetCommittedMembership().RemovedVoter != 0) ||
-		r.voter != nil && r.voter.addition.roleEndsAt != 0 {
+		awaitsVoterChange {
 		result.MovingRangeCount++
 	}
 	if r.voter != nil {

@@ -36,6 +36,19 @@ var voterChangeScenarios = []scenario{
 			s.failf("unavailable", "node 1 has leases on %d of %d ranges with three of five voter sites", status.LeasedRangeCount, status.RangeCount)
 		}
 	}},
+	{"voter-fails-once-an-aborted-move-is-reported-complete", 3, 1, nil, func(s *simulation) {
+		s.assignVoterRoles(1, 3, 4)
+		leader := s.getNode(1).process
+		s.runUntil(func() bool {
+			return slices.ContainsFunc(leader.engine.ListCopies()[0].VoterSets, func(voters []topology.NodeID) bool { return len(voters) == 4 })
+		})
+		s.stallMessages(s.leasePeriod/10, nodeIDs{1}, allNodes, transport.RaftChannel)
+		s.assignVoterRoles(1, 2, 3)
+		s.giveConfiguration(leader)
+		s.runUntil(func() bool { return leader.engine.GetStatus().MovingRangeCount == 0 })
+		s.retireNode(3)
+		s.waitUntilServing()
+	}},
 	{"candidate-reboots-while-a-voter-is-down", 5, 0, nil, func(s *simulation) {
 		s.crashNodes(5)
 		s.isolateNode(4)
