@@ -17,7 +17,7 @@ A refusal does not save the key, so the origin still shortens the waits that it 
 
 **Resends.** The Go client resends a call for 10 s, so a renewal that was 5.8 s early [returned 0](bugs/resent-renewal-finds-no-key.md) after an outage. A late attempt now states its age, which counts as a wait.
 Such an outage usually changes the leader, and a new one does not know which keys its predecessor has deleted. Refusing every absent key would fail each new counter, so the leader compares the key's version with an index from before the
-deadline: the origin's committed index, or the version of the session's deduplication record. That misses a deletion whose tombstone is already purged, which takes a call of over 35 s, or which the removal of that record has followed.
+deadline: the origin's committed index, the version of the session's deduplication record, or [without one](bugs/removed-record-hides-expired-key.md) the tombstone floor. That misses a deletion whose tombstone is already purged, which takes a call of over 35 s.
 
 **Limits.** A node remembers at least one deadline for each 16 KiB of an engine's memory, and forgets the oldest beyond that.
 A client library that resends after `TRYAGAIN` by itself gets the reply for an absent key.

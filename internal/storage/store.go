@@ -93,6 +93,8 @@ type Store interface {
 	CountKeys(rangeID topology.RangeID) int64
 	// CountOrdinaryKeys is CountKeys without the deduplication records.
 	CountOrdinaryKeys(rangeID topology.RangeID) int64
+	// GetTombstoneFloor returns the version of a key of the range that has neither a value nor a tombstone.
+	GetTombstoneFloor(rangeID topology.RangeID) uint64
 	// ScanKeys returns about limit existing ordinary keys of the range, starting at position (initially zero), and the
 	// next position, which is below 1<<48 and is zero at the end. A complete scan returns every key that existed
 	// throughout it.

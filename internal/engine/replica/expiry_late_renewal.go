@@ -27,7 +27,7 @@ func (v *voter) refuseLateRenewal(p *proposal, records []storage.Record, now clo
 	knownSince := convertToUnixMilliseconds(e.clock.expiryTime.Earliest) - min(e.clock.now.Sub(v.leader.electedAt), recentMapRetention).Milliseconds()
 	for index, key := range keys {
 		record := &records[index]
-		mayHaveExpired := first <= knownSince && !record.Exists && record.Version > findIndexBefore(first, p, records)
+		mayHaveExpired := first <= knownSince && !record.Exists && record.Version > v.findIndexBefore(first, p, records)
 		if max(getPassedExpiration(record, now), e.findReplacedExpiration(key)) >= first || mayHaveExpired {
 			*outcome, *when = command.Outcome{Reply: []byte(protocol.ReplyLateRenewal)}, rangelog.Schedule{}
 		}
@@ -35,14 +35,16 @@ func (v *voter) refuseLateRenewal(p *proposal, records []storage.Record, now clo
 }
 
 // findIndexBefore returns a log index that the deletion of a key which expires at expiresAt or later would follow, or zero.
-func findIndexBefore(expiresAt int64, p *proposal, records []storage.Record) uint64 {
+func (v *voter) findIndexBefore(expiresAt int64, p *proposal, records []storage.Record) uint64 {
 	switch {
 	case expiresAt > p.Arrival.Time:
 		return p.Arrival.CommittedIndex
-	case len(records) > len(p.request.Keys): // The deduplication record has the version of the session's previous call, or the tombstone floor.
-		return records[len(p.request.Keys)].Version
-	default:
+	case len(records) == len(p.request.Keys):
 		return 0
+	case records[len(p.request.Keys)].Exists: // The deduplication record has the version of the session's previous call.
+		return records[len(p.request.Keys)].Version
+	default: // A tombstone of that record may be later than the key's.
+		return min(records[len(p.request.Keys)].Version, v.replica.engine.options.Store.GetTombstoneFloor(v.replica.id))
 	}
 }
 

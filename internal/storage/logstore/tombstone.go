@@ -7,6 +7,14 @@ import (
 	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
+// GetTombstoneFloor implements storage.Store.
+func (s *Store) GetTombstoneFloor(rangeID topology.RangeID) uint64 {
+	if storedRange := s.getRange(rangeID); storedRange != nil {
+		return storedRange.tombstoneFloor.Load()
+	}
+	return 0
+}
+
 // purgeOldTombstones removes the tombstones whose retention has ended.
 func (s *Store) purgeOldTombstones(now time.Time) (err error) {
 	limits := s.startPurge()

@@ -147,6 +147,13 @@ func (s *Store) CountKeys(rangeID topology.RangeID) (keyCount int64) {
 	return keyCount
 }
 
+// GetTombstoneFloor implements storage.Store.
+func (s *Store) GetTombstoneFloor(rangeID topology.RangeID) uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.current[rangeID].tombstoneFloor
+}
+
 // CountOrdinaryKeys implements storage.Store.
 func (s *Store) CountOrdinaryKeys(rangeID topology.RangeID) (keyCount int64) {
 	s.mutex.RLock()

@@ -138,6 +138,7 @@ func (r *storeRun) checkKeys(rangeIndex int) {
 
 	existing := state.selectRecords(func(record modelRecord) bool { return record.exists })
 	RequireEqual(t, "key count", store.CountKeys(rangeID), int64(len(existing)))
+	RequireEqual(t, "tombstone floor", store.GetTombstoneFloor(rangeID), state.tombstoneFloor)
 	var ordinaryKeys, deduplicationKeys []string
 	limit, maxVersion := 1+r.random.IntN(8), r.version-r.version/8
 	for _, key := range slices.Sorted(maps.Keys(existing)) {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/base/keyvalue"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/replica"
@@ -100,13 +101,7 @@ var renewalScenarios = []scenario{
 	{"new-leader-refuses-resent-renewal-of-deleted-key", 3, 1, useScheduledWrites, func(s *simulation) {
 		s.runUntilLockMargin(3 * time.Second)
 		startedAt := s.getNode(4).process.ReadFast().Elapsed
-		submitAttempt := func(sessionID, line string) *string {
-			call := &command.Call{RecordKey: keyvalue.NewDeduplicationKey("", []byte(sessionID)), Sequence: 1}
-			request, err := command.ParseCall(2, call, nil, [][][]byte{bytes.Fields([]byte(line))})
-			s.requireNoError(err)
-			request.ArrivedAt = startedAt
-			return s.submitRequest(4, request, command.PipelinedPriority)
-		}
+		submitAttempt := func(sessionID, line string) *string { return s.submitAttempt(sessionID, 1, startedAt, line) }
 		submitAttempt("recorded", "EXPIRE lock 1000 LT")
 		s.runFor(5 * time.Second)
 		s.crashNode(s.getNode(1))
@@ -114,6 +109,18 @@ var renewalScenarios = []scenario{
 		s.requireRawReplies([]*string{
 			submitAttempt("late", "PERSIST lock"), submitAttempt("absent", "INCR {lock}:count"), submitAttempt("recorded", "EXPIRE lock 1000 LT"),
 		}, protocol.ReplyLateRenewal, "*1\r\n:1\r\n", "*1\r\n:0\r\n")
+	}},
+	{"record-is-removed-during-resent-renewal", 3, 1, useScheduledWrites, func(s *simulation) {
+		for _, sessionID := range []string{"late", "absent"} {
+			s.submitAttempt(sessionID, 1, s.getNode(4).process.ReadFast().Elapsed, "DEL lock")
+		}
+		s.runFor(55 * time.Second)
+		s.runUntilLockMargin(3 * time.Second)
+		startedAt := s.getNode(4).process.ReadFast().Elapsed
+		s.runFor(30 * time.Second)
+		s.requireRawReplies([]*string{
+			s.submitAttempt("late", 2, startedAt, "PERSIST lock"), s.submitAttempt("absent", 2, startedAt, "INCR {lock}:count"),
+		}, protocol.ReplyLateRenewal, "*1\r\n:1\r\n")
 	}},
 	{"new-leader-waits-for-resent-renewal", 3, 2, useDistantOrigin, func(s *simulation) {
 		s.runUntilRenewalTime()
@@ -191,6 +198,15 @@ func (s *simulation) runUntilLockMargin(margin time.Duration) {
 	deadline := s.now + 5*time.Second
 	s.submitLine(1, command.UnpipelinedPriority, fmt.Sprint("SET lock owner PXAT ", (wallEpoch+int64(deadline))/int64(time.Millisecond)))
 	s.runFor(deadline - margin - s.now)
+}
+
+// submitAttempt gives node 4 an attempt of a call that started at startedAt.
+func (s *simulation) submitAttempt(sessionID string, sequence uint64, startedAt clock.Instant, line string) *string {
+	call := &command.Call{RecordKey: keyvalue.NewDeduplicationKey("", []byte(sessionID)), Sequence: sequence}
+	request, err := command.ParseCall(2, call, nil, [][][]byte{bytes.Fields([]byte(line))})
+	s.requireNoError(err)
+	request.ArrivedAt = startedAt
+	return s.submitRequest(4, request, command.PipelinedPriority)
 }
 
 // runRenewalInBatch renews a lock behind a batch that takes longer than the lock has left. The leader's loads are stalled if it is origin.
