@@ -110,6 +110,7 @@ func (v *voter) stopLeading() {
 	if v.leader != nil {
 		v.releaseProposedBytes(^uint64(0))
 		v.discardAdmittedBatches()
+		v.dropProposals(func(p *proposal) bool { return p.isDiscarded })
 		v.withdrawWaitingProposals()
 		v.leader = nil
 		v.replica.engine.leadership.rangeCount--

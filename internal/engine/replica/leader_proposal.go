@@ -59,6 +59,8 @@ type proposal struct {
 	expansionPriority   policy.ExpansionPriority
 	// isRefused marks an accepted proposal whose records have no room or whose pause check has failed, and isDropped one that has left the queue.
 	isRefused, isDropped bool
+	// isDiscarded marks one that is queued only for the entry of its refusal. Its origin may have had that, so no other leader may get it.
+	isDiscarded bool
 }
 
 func (p *proposal) getMemorySize() int64 {

@@ -71,7 +71,7 @@ func (v *voter) discardWaitingProposal(p *proposal) {
 		return
 	}
 	e.leadership.admission.Queue.RemoveTicket(p.ticket)
-	p.isRefused, v.proposals = true, append(v.proposals, p)
+	p.isRefused, p.isDiscarded, v.proposals = true, true, append(v.proposals, p)
 	v.markDirty()
 }
 
@@ -81,7 +81,7 @@ func (v *voter) expireProposals() {
 	v.dropProposals(func(p *proposal) bool {
 		age := e.clock.now.Sub(p.receivedAt)
 		if age > writeTimeout && age <= 2*writeTimeout && v.leader != nil && p.request.Position.ID != 0 {
-			p.isRefused = true
+			p.isRefused, p.isDiscarded = true, true
 			return false
 		}
 		return age > writeTimeout

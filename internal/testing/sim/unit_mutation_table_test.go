@@ -17,6 +17,9 @@ var unitMutations = map[string][]mutation{
 	"TestStallsAloneSlowNoOrdinaryWrite": {
 		{"stalls-count-as-congestion", "engine/policy/congestion.go", "discountStalls(nodes)", ""},
 	},
+	"TestRefusedWriteOfASequenceDoesNotReachTheNextLeader": {
+		{"r5-refused-proposal-is-relayed", "engine/replica/leader.go", "return p.isDiscarded", "return false"},
+	},
 	"TestLeaseExpiry": {
 		{"r2-no-pause-margin", "core/lease/holder.go", " - g.pauseMargin", ""},
 	},
