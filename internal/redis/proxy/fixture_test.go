@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -209,7 +210,7 @@ func startProxy(t testing.TB, options Options) *testCluster {
 	}
 	var err error
 	options.Site, options.FallbackSites, options.FallbackDelay, options.ProbeTimeout = "a", []string{"b"}, testTimeout, testTimeout
-	options.DialTimeout, options.SilenceMargin = testTimeout, testTimeout
+	options.DialTimeout, options.SilenceMargin = cmp.Or(options.DialTimeout, testTimeout), testTimeout
 	options.Cluster, err = topology.NewCluster(2, 2, []topology.Site{{Name: "a", Region: "a"}, {Name: "b", Region: "b", IsVoter: true}}, members)
 	require.NoError(t, err)
 	c.proxy, err = New(options)

@@ -122,6 +122,8 @@ func (p *linkPool) dequeueLink(l *link) (isSuperseded bool) {
 // dialInTurn fails with errSuperseded if an idle link appears before l may dial. After a stall every client needs a link at
 // once, and the handshakes would take longer than reusing the links that the node has answered meanwhile.
 func (l *link) dialInTurn(ctx context.Context, p *Proxy) (net.Conn, error) {
+	ctx, stopCheck := l.node.CancelWhenDown(ctx, p.router.GetDialTimeout())
+	defer stopCheck()
 	waitContext, cancel := context.WithTimeout(ctx, p.options.AnswerTimeout)
 	defer cancel()
 	release, err := l.node.AcquireDialSlot(waitContext)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/redis/routing"
+	"github.com/leasekv/leasekv/internal/testing/stalltest"
 )
 
 func TestReleasedLinkIsReservedForTheOldestWaitingSession(t *testing.T) {
@@ -43,11 +44,7 @@ func TestWatchThatWaitsToDialTakesAnIdleLink(t *testing.T) {
 	pool := c.proxy.getLinkPool(target)
 	exhaustDialSlots(target)
 	watcher := c.connectClient("WATCH bar")
-	require.Eventually(t, func() bool {
-		pool.mutex.Lock()
-		defer pool.mutex.Unlock()
-		return len(pool.queued) > 0
-	}, testTimeout, time.Millisecond)
+	waitUntilQueued(t, pool)
 	c.serveCommands(func(string) []byte { return encodeLines("+OK") })
 	established.sendReplies("+OK")
 	first.expectReplies("+OK")
@@ -66,4 +63,27 @@ func exhaustDialSlots(target *routing.Node) {
 	for err := error(nil); err == nil; {
 		_, err = target.AcquireDialSlot(ctx)
 	}
+}
+
+func TestWriteThatWaitsToDialLeavesANodeThatIsDown(t *testing.T) {
+	stalltest.Run(t, func(t testing.TB) {
+		options := withoutHedging
+		options.DialTimeout = time.Second
+		c := startProxy(t, options)
+		target := c.proxy.router.SelectOrderedNode(0, nil)
+		exhaustDialSlots(target)
+		client := c.connectClient("INCR bar")
+		waitUntilQueued(t, c.proxy.getLinkPool(target))
+		c.nodes[0].routes.Store(new(`{"site":"a"}`))
+		c.nodes[1].expectCommands("INCR bar").sendReplies(":1")
+		client.expectReplies(":1")
+	})
+}
+
+func waitUntilQueued(t testing.TB, pool *linkPool) {
+	require.Eventually(t, func() bool {
+		pool.mutex.Lock()
+		defer pool.mutex.Unlock()
+		return len(pool.queued) > 0
+	}, testTimeout, time.Millisecond)
 }

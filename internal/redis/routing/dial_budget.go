@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -35,10 +36,26 @@ func (n *Node) AcquireDialSlot(ctx context.Context) (release func(), err error) 
 	weight := dialBudgetSize / min(minDialCount+int64(dialRoundTripCount*n.site.getRoundTrip()/handshakeCPUTime), maxDialCount)
 	if !budget.semaphore.TryAcquire(weight) {
 		if err := budget.semaphore.Acquire(ctx, weight); err != nil {
-			return nil, slowDialError{fmt.Errorf("wait for earlier dials: %w", err)}
+			return nil, slowDialError{fmt.Errorf("wait for earlier dials: %w", context.Cause(ctx))}
 		}
 	}
 	return func() { budget.semaphore.Release(weight) }, nil
+}
+
+// CancelWhenDown returns a context for the wait for a dial slot and for the dial. It ends once delay has passed and n is down.
+// Otherwise each dial to a paused node would wait for the timeouts of all earlier ones, and leave no time for another node.
+func (n *Node) CancelWhenDown(parent context.Context, delay time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	timer := time.AfterFunc(delay, func() {
+		for ctx.Err() == nil && !n.IsDown() {
+			time.Sleep(linkCheckInterval)
+		}
+		cancel(errNodeDown)
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
 }
 
 // slowDialError is a dial that has run out of time. A node that is busy with other handshakes causes that too.

@@ -48,8 +48,12 @@ func (l *writeLink) wakeSender() {
 
 // dialNode applies the node's dial budget to the links for reservations. The number of the others is bounded.
 func (l *writeLink) dialNode() (*connection, error) {
+	ctx := l.ctx
 	if l.purpose == reservedLink {
-		release, err := l.node.AcquireDialSlot(l.ctx)
+		var cancel context.CancelFunc
+		ctx, cancel = l.node.CancelWhenDown(ctx, l.writer.router.options.DialTimeout+protocol.AnswerTimeout)
+		defer cancel()
+		release, err := l.node.AcquireDialSlot(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -58,7 +62,7 @@ func (l *writeLink) dialNode() (*connection, error) {
 		l.awaitsDialSlot = false
 		l.writer.mutex.Unlock()
 	}
-	return l.writer.router.dialNode(l.ctx, l.poolKey, nil)
+	return l.writer.router.dialNode(ctx, l.poolKey, nil)
 }
 
 func (l *writeLink) runConnection() error {
