@@ -8,9 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/redis/routing/routingtest"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 func TestDeclinedTransactionsReuseOneLink(t *testing.T) {
@@ -166,6 +168,13 @@ func TestWaitingWriteGetsNoTokenJustBeforeItsDeadline(t *testing.T) {
 	require.True(t, budget.isWorthToken(write, 9*time.Second), "only an attempt can end the uncertainty")
 }
 
+func TestWaitingWriteWithAShortTimeoutGetsAToken(t *testing.T) {
+	const startedAt, timeout = time.Minute, 2 * time.Second
+	budget, write := retryBudget{attemptDelay: maxAttemptDelay}, &Write{startedAt: startedAt, Deadline: clockOrigin.Add(startedAt + timeout)}
+	require.True(t, budget.isWorthToken(write, startedAt+timeout/4), "attemptDelay may be that of an outage that has ended")
+	require.False(t, budget.isWorthToken(write, startedAt+timeout*3/4))
+}
+
 func TestStalledNodeGetsABoundedNumberOfWritesOfOneSlot(t *testing.T) {
 	const maxSentCount = maxFreeWriteCount + maxRetryTokenCount
 	cluster := routingtest.StartCluster(t, func(routingtest.Request) string { return routingtest.OmitReply }, "a-0")
@@ -182,4 +191,22 @@ func TestStalledNodeGetsABoundedNumberOfWritesOfOneSlot(t *testing.T) {
 		}
 	}
 	require.LessOrEqual(t, float64(attemptCount), maxSentCount+retryTokensPerSecond*time.Since(startedAt).Seconds())
+}
+
+func TestWritesThatANodeOnlyRefusesAreNotUncertain(t *testing.T) {
+	const refusalDelay = 300 * time.Millisecond
+	writer := startWriter(t, routingtest.StartCluster(t, func(routingtest.Request) string {
+		time.Sleep(refusalDelay)
+		return "-TRYAGAIN\r\n"
+	}, "a-0"), time.Hour)
+	var writes []*testWrite
+	for index := range maxWriteLinkCount {
+		writes = append(writes, startWrite(writer, ResendNever, Write{Deadline: time.Now().Add(time.Second + time.Duration(index)*refusalDelay/10)}))
+	}
+	marker := knownissue.ExpectIntermittentFailure(t, "late-retry-is-uncertain")
+	for _, write := range writes {
+		err := <-write.done
+		require.Error(t, err)
+		assert.ErrorIs(marker, err, ErrRefused)
+	}
 }

@@ -84,8 +84,9 @@ func (w *Writer) admitAttempt(write *Write, now instant) bool {
 }
 
 // isWorthToken is false if an attempt would probably be unanswered at the deadline, and so make a refused write uncertain.
+// The first half of a write's timeout is exempt: attemptDelay may be that of an outage that has ended.
 func (b *retryBudget) isWorthToken(write *Write, now instant) bool {
-	return write.stopCause == nil && (write.mayHaveRun || now+2*b.attemptDelay < write.getDeadline())
+	return write.stopCause == nil && (write.mayHaveRun || write.getDeadline()-now > min(2*b.attemptDelay, now-write.startedAt))
 }
 
 func (b *retryBudget) chargeRetry(write *Write) {
