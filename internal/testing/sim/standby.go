@@ -159,13 +159,15 @@ func (s *simulation) checkRolesReturn() {
 }
 
 // correctClocksThatBlockMoves follows the advice of a supervisor, because a clock fault can outlast the others.
-// A clock within its bound stays as it is, so a role that does not return to it is a violation.
+// A clock within its bound stays as it is, so a role that does not return to it is a violation. The exception is a
+// disputed one whose rate exceeds clock.MaxSymmetricDrift, because its estimate of the voters' time may then be wrong.
 func (s *simulation) correctClocksThatBlockMoves() {
 	if !strings.Contains(s.lastObstacle, clockAdvice) {
 		return
 	}
 	for _, n := range s.nodes {
-		if n.sourceError = (sourceError{}); n.wallOffset.Abs() > s.clockBound {
+		mayDisputeFalsely := (n.drift < minSymmetricDrift || n.drift > maxSymmetricDrift) && n.process != nil && n.process.engine.GetStatus().IsClockDisputed
+		if n.sourceError = (sourceError{}); n.wallOffset.Abs() > s.clockBound || mayDisputeFalsely {
 			n.wallOffset = 0
 		}
 	}
