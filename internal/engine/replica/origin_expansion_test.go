@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 const expandedValueSize, expandingWriteCount, expansionMemoryBytes = 1_000_000, 40, 16 << 20
@@ -35,4 +37,9 @@ func measureAcceptedValueBytes(t *testing.T, format string) (size int) {
 
 func TestOriginCountsTheValueOfSetRange(t *testing.T) {
 	assert.Less(t, measureAcceptedValueBytes(t, "SETRANGE key%d 999999 x"), expansionMemoryBytes)
+}
+
+func TestOriginLimitsScriptsThatWriteLargeValues(t *testing.T) {
+	size := measureAcceptedValueBytes(t, "EVAL return(redis.call('SETRANGE',KEYS[1],999999,'x')) 1 key%d")
+	assert.Less(knownissue.ExpectFailure(t, "expanding-scripts-overload-voters"), size, expansionMemoryBytes)
 }
