@@ -106,6 +106,9 @@ func TestTrainingOnDegenerateSamples(t *testing.T) {
 		"equal values": func(int) []byte { return generateCards(0, 1, false)[0] },
 		"one literal":  func(index int) []byte { return append(bytes.Repeat([]byte("x"), 200), byte(index%2)) },
 		"padded":       func(index int) []byte { return fmt.Appendf(nil, "%0300d", index) },
+		"zero bytes":   func(int) []byte { return make([]byte, 128) },
+		"templates":    func(index int) []byte { return generateCards(index%4, 1, false)[0][:172] },
+		"hexadecimal":  func(index int) []byte { return fmt.Appendf(nil, "%x", generateRandomBytes(byte(index), 1000)) },
 		"base64": func(index int) []byte {
 			return base64.StdEncoding.AppendEncode(nil, generateRandomBytes(byte(index), 600))
 		},
@@ -115,10 +118,9 @@ func TestTrainingOnDegenerateSamples(t *testing.T) {
 			samples = append(samples, generateSample(index))
 		}
 		dictionary := new(Registry).TrainCandidate(samples, nil)
-		if t.Logf("%s: has a dictionary: %t", name, dictionary != nil); dictionary != nil {
-			require.NotEqual(t, "base64", name)
-			require.NotNil(t, dictionary.Compress(generateCards(0, 1, false)[0]), "%s: the tables must not exclude other values", name)
-		}
+		require.NotNil(t, dictionary, name)
+		require.NotNil(t, dictionary.Compress(generateSample(100)), name)
+		require.NotNil(t, dictionary.Compress(generateCards(0, 1, false)[0]), "%s: the tables must not exclude other values", name)
 	}
 }
 

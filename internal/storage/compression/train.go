@@ -24,7 +24,7 @@ const (
 // trainingMutex keeps the memory of training independent of the number of engines.
 var trainingMutex sync.Mutex
 
-// Train returns the content of a dictionary for samples, or nil if they share too little. The result is deterministic.
+// Train returns the content of a dictionary for samples, or nil if the library rejects them. The result is deterministic.
 //
 // It consists of statistics over all samples, and of substrings that each occur whole in MinSharingCount samples. The trainers of
 // zstd copy whole segments of single samples, which would keep the data of a deleted key.
@@ -33,11 +33,32 @@ func Train(samples [][]byte) []byte {
 	defer trainingMutex.Unlock()
 	substrings := findSharedSubstrings(samples)
 	slices.Reverse(substrings) // The end of a dictionary has the shortest offsets.
-	content, err := zstd.BuildDict(zstd.BuildDictOptions{ID: 1, Contents: samples, History: bytes.Join(substrings, nil), Offsets: [3]int{1, 4, 8}, Level: zstd.SpeedFastest})
+	history := bytes.Join(substrings, nil)
+	if len(history) == 0 { // The library needs one. The statistics alone compress text with a small alphabet.
+		history = make([]byte, seedSize)
+	}
+	options := zstd.BuildDictOptions{ID: 1, Contents: samples, History: history, Offsets: [3]int{1, 4, 8}, Level: zstd.SpeedFastest}
+	content, err := zstd.BuildDict(options)
+	if err != nil {
+		options.Contents = append(slices.Clip(samples), buildMixedSample(history))
+		content, err = zstd.BuildDict(options)
+	}
 	if err != nil {
 		return nil
 	}
 	return content
+}
+
+// buildMixedSample returns a sample with both matches and literals, without which the library builds no tables.
+// The literals have the alphabet of history, and every other byte once.
+func buildMixedSample(history []byte) []byte {
+	reversed := bytes.Clone(history)
+	slices.Reverse(reversed)
+	sample := slices.Concat(history, history, history, history, reversed)
+	for value := range 256 {
+		sample = append(sample, byte(value))
+	}
+	return sample
 }
 
 // occurrence is a position in a sample.
