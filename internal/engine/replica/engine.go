@@ -102,6 +102,7 @@ type Engine struct {
 	logger    *slog.Logger
 
 	scripts     scriptState
+	memory      memoryShare
 	compression compressionState
 
 	settings *settings.Settings
@@ -320,6 +321,7 @@ func (e *Engine) Advance() time.Duration {
 		e.flushRequests(true)
 		e.readClock() // The delay counts from now.
 	}
+	e.publishMemoryUsage()
 	if e.origin.hasFreedWindowCapacity {
 		return 0
 	}

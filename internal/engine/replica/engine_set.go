@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
@@ -41,7 +42,10 @@ func NewEngineSet(options Options, shardCount int, connectShard func(*Options)) 
 
 // appendEngines does not modify s.
 func (s EngineSet) appendEngines(options Options, shardCount int, stored storedRanges, connectShard func(*Options)) (EngineSet, error) {
-	options.MemoryBytes /= int64(shardCount + options.countServedKeyspaces())
+	nodeBytes, nodeUsedBytes := options.MemoryBytes, new(atomic.Int64)
+	if options.MemoryBytes /= int64(shardCount + options.countServedKeyspaces()); len(s) > 0 {
+		nodeUsedBytes = s[0].memory.nodeUsedBytes
+	}
 	for _, shard := range options.Cluster.ListShards(shardCount)[len(s):] {
 		divided := options.selectShard(shard)
 		connectShard(&divided)
@@ -52,6 +56,7 @@ func (s EngineSet) appendEngines(options Options, shardCount int, stored storedR
 		if shard.Keyspace != topology.GlobalKeyspace {
 			e.clock.pause.globalCheck = &s[0].clock.pause.publishedCheck
 		}
+		e.memory = memoryShare{lendableBytes: (nodeBytes - options.MemoryBytes) / 2, nodeUsedBytes: nodeUsedBytes}
 		e.confirmation.tracker.MarkPending()
 		s = append(slices.Clip(s), e)
 	}

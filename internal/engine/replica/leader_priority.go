@@ -54,5 +54,5 @@ func (e *Engine) getWriteMemoryLimit(priority command.Priority, isUrgent bool) i
 	if isUrgent {
 		share = 7
 	}
-	return e.options.MemoryBytes / 64 * share
+	return e.getCommandMemoryLimit(share)
 }

@@ -82,7 +82,7 @@ func (r *replica) sendProposal(target *peer, p *proposal) (isSent bool) {
 func (r *replica) receiveProposal(p *proposal) {
 	e := r.engine
 	v := r.voter
-	if !r.isVoting() || e.leadership.proposalBytes > e.options.MemoryBytes/4 {
+	if !r.isVoting() || e.leadership.proposalBytes > e.getCommandMemoryLimit(16) {
 		return
 	}
 	if current := r.getCurrentArrival(); p.Arrival.Time == 0 || p.Arrival.Time > current.Time {

@@ -178,7 +178,7 @@ func (e *Engine) admitOperation(op *operation) {
 	// Reads have a higher limit, so that a flood of writes does not get them refused.
 	limit := e.getWriteMemoryLimit(request.Priority, op.isUrgent)
 	if request.IsReadOnly {
-		limit = e.options.MemoryBytes / 8
+		limit = e.getCommandMemoryLimit(8)
 	}
 	isOverloaded := e.origin.operationBytes > limit
 	e.origin.operationBytes += op.getMemorySize()
