@@ -75,7 +75,8 @@ var leaseScenarios = []scenario{
 		s.isolateNode(2)
 		s.repeatWrites(1, time.Second)
 	}},
-	{"shortened-grant-misses-feed", 1, 1, useLongGrants, func(s *simulation) {
+	// The second holder answers the leader's pause check, which would otherwise outlast the longer grant.
+	{"shortened-grant-misses-feed", 1, 2, useLongGrants, func(s *simulation) {
 		s.addLinkFault(time.Hour, linkFault{delay: 400 * time.Millisecond, isAffected: func(_, _ *node, _ transport.Channel) bool { return true }})
 		hasLongGrant := func() bool { return s.getNode(2).process.engine.GetStatus().GrantDurationMs > 1500 }
 		s.runUntil(hasLongGrant)
