@@ -75,3 +75,20 @@ The costs of the single changes were not separated, because their sum is within 
 | Its resident MB | 486, 483, 465 | 525, 529, 529 |
 | Thousands of writes a second, 1,500 in flight | 48.7, 51.2, 46.2 | 47.6, 50.3, 50.8 |
 | µs of CPU a write | 72, 59, 65 | 62, 66, 60 |
+
+## At ca5851c2, against ef148fdb
+
+The same method, with runs of 20 s. This commit has write sequences, deduplication records, the two quorums of user confirmation and the asynchronous reads of a stalled disk.
+The fixes were timed together, and not one at a time. The sharing of memory between keyspaces and the wider compression came later, and are not in these runs.
+
+| | ef148fdb | ca5851c2 |
+|---|---|---|
+| Check p99 at the worst site, ms | 2.18, 1.97, 1.86 | 2.53, 2.27, 2.00 |
+| Its p99.9, ms | 3.55, 3.90, 3.55 | 13.95, 3.68, 3.68 |
+| Write p50; p99, ms | 524; 614 | 524; 614 |
+| Cores of the median voter | 0.460 to 0.471 | 0.479 to 0.495 |
+| Cores of the median non-voter | 0.110 to 0.129 | 0.118 to 0.120 |
+| Thousands of writes a second, 1,500 in flight | 32.1, 38.0, 43.8 | 42.8, 39.5, 38.9 |
+| µs of CPU a write | 76, 77, 65 | 71, 73, 76 |
+
+The check's p99 is higher in each pair, and a voter takes about 4% more CPU. At the earlier commit 3e524eb7 the p99 was 2.18, 1.98 and 1.98 ms, against 2.46, 1.90 and 1.92. The cause of the difference is not traced.

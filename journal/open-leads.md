@@ -10,6 +10,9 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 
 ## Possible losses and wrong answers
 
+- A paused node that misses both a change of its site's holders and its reversal may list too few keys in a cluster client's scan (by reading).
+- Under overload and kills of voters, 119 of 29,854 renewals that were sent 1.7 s early replied 0. It is not traced whether they arrived in time. A long `RunPipeline` starts the 5 s of a renewal anew for each part.
+- An import loads a CSV row that the end of the file has truncated, if it still has all its columns. examples/purchase still takes the day from the terminal.
 - Jedis and Lettuce are untested, as are libraries with TLS under faults.
 - Metadata that the hint bug of 15a9483 damaged decoded by chance in 11 of 12.9 million tries, before one further check.
 - By reading, a restart resets the age of tombstones. That only delays their removal, and the retention of a minute still applies above a quarter of the keys.
@@ -42,6 +45,11 @@ These were tried on later builds:
 
 ## Possible outages and delays
 
+- A site that reaches only one voter gets `CLUSTERDOWN` for about 7 s after a voter's restart (reproduced, as at ef148fdb).
+- The `recover` of ef148fdb leaves a partly upgraded cluster down. `recover --destroyed` refuses if no voter is left and the operator's clock is over 5 s wrong.
+- A `WATCH` of the Go client that was never sent to a paused node fails only after 6 s. One of 14 overloaded bulk loads got a single `TRYAGAIN`.
+- A follower learns of a new keyspace 2 s late. `node replace` under the same name drops a certificate's extra hosts. Commands and imports read a password file only once.
+- Repair records, the dictionary's sampler and the cache of plain values are not tied to `memory_limit`.
 - Reads that a neighbor forwards to a restarted voter can fail if that voter needs over 0.7 s to reach the others (reproduced, as at b1d367f).
 - Around SIGTERM restarts with two nodes a site on shared CPUs, reads of idle keys took over 100 ms in 6 of 25 episodes, against 2 of 25 at b1d367f. One proxied `DEL` was answered after 4.28 s.
 - Beside 200 connections that write values of 1 MB, 98% of small ordinary writes were refused on real processes. [The fix](saturated-voters.md#large-writes) is measured only in the simulator, and does not protect small writes that are pipelined.
@@ -90,6 +98,8 @@ These were tried on later builds:
 ## Weak checks
 
 - Without `--require-targets`, the fault suite allows 1 s beyond the bounds of 2 s and 4 s. Only the simulator limits bandwidth, cuts one node's WAN path, or injects a fault at each step of a voter change.
+- The clock check of a new voter is untested in keyspaces of five voters. The cost of the hypervisor call in each read of a KVM guest is unmeasured.
+- `stalltest` repeats a test whose process was stalled, so on a starved machine it can hide an intermittent bug.
 - The simulator does not check the confirmation of users. Only scripted scenarios trip its check of usable copies when a guard is removed; 400 random seeds do not.
 - With its default value size, `TestLargeStoreKeepsEveryKey` also passes at 15a9483. `TestLargeStoreReplaysItsHints` does not.
 - `TestReadsThroughOneFault` and `TestFailoverTime` have little margin, and every engine change shifts their seeds.
