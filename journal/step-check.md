@@ -24,7 +24,8 @@ Below the limit, a dispute counts if the node has lost its bound, or if it adds 
 **The simulator** required every role to return after the faults, but half of its wrong sources stay wrong. In seed 78 the role then rightly stayed with the standby.
 In two of some thousand further seeds, correct sources at opposite ends of their bounds were disputed, with the same result.
 The check now corrects the clocks that exceed their bounds once a supervisor reports them, and still requires the return.
-It also corrects a disputed node whose rate is outside the 200 ppm that its estimate assumes: in seed 966, 1,000 ppm put a correct source 3 ms beyond the voters' bounds. In two of 12,000 seeds even exact clocks stayed disputed, over paths whose directions differed by 25 and 36 ms.
+It also corrects a disputed node whose rate is outside the 200 ppm that its estimate assumes: in seed 966, 1,000 ppm put a correct source 3 ms beyond the voters' bounds. A node without a source then gets one (seed 191 of `TestSeedsWithColdKeys`).
+In two of 12,000 seeds even exact clocks stayed disputed, over paths whose directions differed by 25 and 36 ms.
 No node can tell that from a wrong source, so the refusal stays, and the check excepts a disputed site on such paths.
 
 **An abort** at first also needed the quorum of the configuration that it replaces. `TestAbortNeedsNoNewVoterThatFailedDuringTheSwitch` showed that this refuses the abort of a switch to a dead node, whose voters never took over.

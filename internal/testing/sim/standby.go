@@ -170,6 +170,9 @@ func (s *simulation) correctClocksThatBlockMoves() {
 		if n.sourceError = (sourceError{}); n.wallOffset.Abs() > s.clockBound || mayDisputeFalsely {
 			n.wallOffset = 0
 		}
+		if mayDisputeFalsely {
+			n.unboundedUntil = 0 // The correction of a node without a clock source is to give it one.
+		}
 	}
 }
 
