@@ -63,6 +63,8 @@ func newFieldMetrics(structType reflect.Type, prefix string, labels ...string) [
 		name := jsonName
 		if stem, isMilliseconds := strings.CutSuffix(name, "_ms"); isMilliseconds {
 			name, metric.scale = stem+"_seconds", 1e-3
+		} else if stem, isMicroseconds := strings.CutSuffix(name, "_us"); isMicroseconds {
+			name, metric.scale = stem+"_seconds", 1e-6
 		} else if stem, isCount := strings.CutSuffix(name, "_count"); isCount { // Prometheus reserves _count.
 			name = cmp.Or(irregularPlurals[stem], stem+"s")
 		}

@@ -46,6 +46,7 @@ func (s *server) GetClockWait(slot topology.Slot, keys [][]byte) (time.Duration,
 func (s *server) recordDelayedRead(latency time.Duration) {
 	s.latencies.reads.Record(latency, 1)
 	s.getEngines().RecordRepeatedRead()
+	s.getEngines().RecordClockWait(latency)
 }
 
 // Submit implements resp.Backend.
@@ -68,6 +69,7 @@ func (s *server) Submit(request *command.Request, done func(reply []byte, isLoca
 			})
 		}()
 	} else if delay, isBrief := d.GetEngine().GetClockWait(request); isBrief {
+		s.getEngines().RecordClockWait(delay)
 		s.delayer.DelayRead(delay, func() {
 			if reply := d.GetEngine().RepeatLocalRead(request); reply != nil {
 				done(reply, true)

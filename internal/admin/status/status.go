@@ -117,6 +117,7 @@ type Protocol struct {
 
 // Counters counts protocol events.
 type Counters struct {
+	WaitTimes
 	WaitedReadCount     uint64 `json:"waited_read_count"` // Answered here after a wait.
 	SiteReadCount       uint64 `json:"site_read_count"`   // Answered by another node of this site.
 	RemoteReadCount     uint64 `json:"remote_read_count"` // Answered by another site, or through the log.

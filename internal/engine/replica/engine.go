@@ -115,10 +115,11 @@ type Engine struct {
 	isSingleSiteCluster bool
 
 	// Readers access these fields without the caller's lock.
-	visibility        atomic.Pointer[VisibilityPolicy]
-	repeatedReadCount atomic.Uint64
-	isKeyspaceServed  atomic.Bool
-	replicas          []atomic.Pointer[replica] // Indexed by range; allocated on first use.
+	visibility            atomic.Pointer[VisibilityPolicy]
+	repeatedReadCount     atomic.Uint64
+	clockWaitMicroseconds atomic.Uint64
+	isKeyspaceServed      atomic.Bool
+	replicas              []atomic.Pointer[replica] // Indexed by range; allocated on first use.
 
 	replicaList []*replica
 	filters     []duplicateFilter // Indexed by range.

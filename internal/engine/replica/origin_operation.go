@@ -38,6 +38,8 @@ type operation struct {
 	arrival message.Arrival
 	// waitTime precedes arrivedAt. See message.Submission.
 	waitTime time.Duration
+	// queueDelay is the wait of a client's command for the engine, which precedes arrivedAt too.
+	queueDelay time.Duration
 
 	// readTime is that of a forwarded read, or zero. By this node's clocks, it has certainly passed at readTimeEndsAt.
 	readTime       clock.Interval
@@ -51,6 +53,8 @@ type operation struct {
 	reply     []byte
 	startedAt lease.ReadTime // When rule R4 chose the target of a read.
 	waitCause waitCause
+	// scheduledAt is the later of the arrival of a proposal's committed entry and its visible_at, or zero before that arrival.
+	scheduledAt clock.Instant
 
 	waiterIndex, timeoutIndex heapIndex
 
@@ -132,10 +136,12 @@ func (e *Engine) SubmitQueued(request *command.Request, queueDelay time.Duration
 		return
 	}
 	e.readClock()
-	e.startOperation(request, message.FromClient, min(clientTimeout-queueDelay, e.getClientTimeout(request)), func(reply []byte, result message.Outcome) {
+	op := e.newOperation(request, message.FromClient, min(clientTimeout-queueDelay, e.getClientTimeout(request)), func(reply []byte, result message.Outcome) {
 		e.countOutcome(request.IsReadOnly, result)
 		done(reply, result <= message.AnsweredInSite)
 	})
+	op.queueDelay = queueDelay
+	e.admitOperation(op)
 	e.publishChanges()
 }
 
@@ -218,6 +224,7 @@ func (op *operation) finish(reply []byte, result message.Outcome) {
 		e.origin.operationBytes -= op.getMemorySize()
 		op.leaveWindow()
 		e.recordReply(op.request, reply)
+		op.recordReleaseWait()
 		if op.request.IsReadOnly {
 			if e.recordReadTime(op); e.hasForeignKey(op.request) { // It may have waited for the configuration.
 				reply, result = slices.Clone(replyKeyspaceChanged), message.Refused

@@ -127,6 +127,7 @@ func (r *replica) completeWrite(committed *rangelog.Entry) {
 		if op.sequence == committed.Request.Sequence {
 			op.target, op.reply, op.copiesExpireAt = committed.Position, committed.Reply, 0
 			op.recordDelivery(committed)
+			op.recordCommitWait(committed)
 			r.addWaiter(op)
 		} else {
 			op.finish(command.EncodeTryAgain("the leader did not accept the command"), message.Refused)

@@ -51,10 +51,31 @@ func (r *replica) findWaitCause() waitCause {
 	}
 }
 
+// getLastWaitCause takes a read that the engine answers now, after wait.
+func (op *operation) getLastWaitCause(wait time.Duration) waitCause {
+	switch {
+	case 2*op.replica.engine.clock.now.Sub(op.arrivedAt) < wait:
+		return engineQueue
+	case op.path != nil:
+		return forwardedRead
+	case op.waitCause == "" && op.target.Index != 0: // It has timed out.
+		return op.replica.findWaitCause()
+	case op.waitCause == "":
+		return storeRead
+	default:
+		return op.waitCause
+	}
+}
+
 // recordReadTime takes a read that the engine answers now.
 func (e *Engine) recordReadTime(op *operation) {
-	wait := e.clock.now.Sub(op.deadline) + clientTimeout
-	if op.hop != message.FromClient || wait < slowReadThreshold || e.clock.wall.IsBounded() && wait < slowReadThreshold+e.clock.wall.GetWidth() {
+	if op.hop != message.FromClient {
+		return
+	}
+	wait := e.clock.now.Sub(op.arrivedAt) + op.queueDelay
+	cause := op.getLastWaitCause(wait)
+	e.recordReadWait(cause, wait)
+	if wait < slowReadThreshold || e.clock.wall.IsBounded() && wait < slowReadThreshold+e.clock.wall.GetWidth() {
 		return
 	}
 	e.counters.SlowReadCount++
@@ -62,19 +83,8 @@ func (e *Engine) recordReadTime(op *operation) {
 	if slowest.count++; slowest.count == 1 {
 		slowest.logAt = e.clock.now.Add(slowReadLogInterval)
 	}
-	if wait <= slowest.wait {
-		return
-	}
-	slowest.wait, slowest.cause, slowest.rangeID = wait, op.waitCause, op.replica.id
-	switch {
-	case 2*e.clock.now.Sub(op.arrivedAt) < wait:
-		slowest.cause = engineQueue
-	case op.path != nil:
-		slowest.cause = forwardedRead
-	case op.waitCause == "" && op.target.Index != 0: // It has timed out.
-		slowest.cause = op.replica.findWaitCause()
-	case op.waitCause == "":
-		slowest.cause = storeRead
+	if wait > slowest.wait {
+		slowest.wait, slowest.cause, slowest.rangeID = wait, cause, op.replica.id
 	}
 }
 
