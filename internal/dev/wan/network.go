@@ -58,7 +58,8 @@ func (n *emulatedNetwork) WritePackets(site string, batch peersocket.PacketBatch
 // DeliverPackets implements peersocket.Network.
 func (n *emulatedNetwork) DeliverPackets(site string, batch peersocket.PacketBatch, receiver peersocket.PacketReceiver) {
 	if delay := n.emulator.GetPath(site).InboundPropagation; delay > 0 {
-		n.packetQueues[site][batch.SocketIndex].inbound.addInboundBatch(batch, delay, receiver)
+		// The wait for a poll is not added: the scheduler rounds the due time up by as much.
+		n.packetQueues[site][batch.SocketIndex].inbound.addInboundBatch(batch, delay-min(batch.Age, 2*peersocket.PollInterval), receiver)
 	} else {
 		n.underlying.DeliverPackets(site, batch, receiver)
 	}

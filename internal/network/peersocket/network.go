@@ -57,6 +57,8 @@ type PacketBatch struct {
 	PacketSize int
 	// SocketIndex selects the sending socket. Only batches with the same index keep their order.
 	SocketIndex SocketIndex
+	// Age is the time that a received batch has spent in its socket, or zero if that is unknown.
+	Age time.Duration
 }
 
 // SystemNetwork is the Network of the operating system.

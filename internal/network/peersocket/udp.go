@@ -4,9 +4,12 @@ import (
 	"errors"
 	"net"
 	"syscall"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/timer"
 )
 
-// SocketIndex identifies one of the UDP sockets that share the peer port. Each has its own buffers and reader. On
+// SocketIndex identifies one of the UDP sockets that share the peer port. Each has its own buffers. On
 // Linux, the bits of SocketIndexMask in the first byte of a packet select the socket that receives it.
 type SocketIndex uint8
 
@@ -18,6 +21,18 @@ const (
 	// SocketIndexMask covers every SocketIndex.
 	SocketIndexMask = 7
 )
+
+// PollInterval is the longest time for which a packet waits in a polled socket: the resolution of a timer.Scheduler.
+const PollInterval = time.Millisecond
+
+// ReadOptions configures UDP.ReadUntilClosed.
+type ReadOptions struct {
+	// Receive gets batches without a SocketIndex. The calls for different sockets may be concurrent.
+	Receive PacketReceiver
+	// Scheduler runs the polls, and AllowsPolling reports whether their delay is acceptable.
+	Scheduler     *timer.Scheduler
+	AllowsPolling func() bool
+}
 
 // BindPort binds the same port for TCP and UDP. For port 0 it repeats until the kernel's choice is free for both.
 func BindPort(address string) (*net.TCPListener, *UDP, error) {

@@ -3,7 +3,6 @@ package peersocket
 import (
 	"errors"
 	"net"
-	"net/netip"
 	"slices"
 
 	"github.com/leasekv/leasekv/internal/network/transport/datagram"
@@ -45,8 +44,8 @@ func (s *UDP) writePackets(batch PacketBatch) (exceedsMTU bool, err error) {
 	return false, nil
 }
 
-// ReadUntilClosed passes each packet to receive.
-func (s *UDP) ReadUntilClosed(receive func(source netip.AddrPort, packets []byte, packetSize int)) {
+// ReadUntilClosed passes each packet to options.Receive. It never polls.
+func (s *UDP) ReadUntilClosed(options ReadOptions) {
 	buffer := make([]byte, datagram.MaxPacketSize)
 	for {
 		size, source, err := s.connection.ReadFromUDPAddrPort(buffer)
@@ -54,7 +53,7 @@ func (s *UDP) ReadUntilClosed(receive func(source netip.AddrPort, packets []byte
 			return
 		}
 		if err == nil {
-			receive(source, buffer[:size], size)
+			options.Receive(PacketBatch{Address: source, Packets: buffer[:size], PacketSize: size})
 		}
 	}
 }

@@ -4,8 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/netip"
-	"sync"
+	"os"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -15,7 +14,10 @@ import (
 const packetBufferSize = 16 << 20
 
 // UDP is a group of sockets with one address (SO_REUSEPORT), for all peers.
-type UDP struct{ sockets []*udpSocket }
+type UDP struct {
+	sockets   []*udpSocket
+	readiness *readiness
+}
 
 // socketSelector is the classic BPF program that returns the SocketIndex of a packet.
 var socketSelector = [...]unix.SockFilter{
@@ -25,7 +27,11 @@ var socketSelector = [...]unix.SockFilter{
 }
 
 func listenUDP(address *net.UDPAddr) (*UDP, error) {
-	group := new(UDP)
+	readiness, err := newReadiness()
+	if err != nil {
+		return nil, err
+	}
+	group := &UDP{readiness: readiness}
 	for range SocketCount {
 		if err := group.addSocket(address); err != nil {
 			return nil, errors.Join(err, group.Close())
@@ -49,18 +55,22 @@ func (g *UDP) addSocket(address *net.UDPAddr) error {
 	if err != nil {
 		return err
 	}
-	socket, err := newUDPSocket(connection.(*net.UDPConn))
+	original := connection.(*net.UDPConn)
+	socket, err := newUDPSocket(original, SocketIndex(len(g.sockets)))
 	if err != nil {
-		return errors.Join(err, connection.Close())
+		return errors.Join(err, original.Close())
 	}
 	g.sockets = append(g.sockets, socket)
-	return setBufferSizes(socket.connection, packetBufferSize)
+	return errors.Join(setBufferSizes(original, packetBufferSize), original.Close(), g.readiness.armSocket(unix.EPOLL_CTL_ADD, socket))
 }
 
 // SetReadBuffer requests a receive buffer of byteCount bytes for each socket.
 func (g *UDP) SetReadBuffer(byteCount int) (err error) {
 	for _, socket := range g.sockets {
-		err = errors.Join(err, socket.connection.SetReadBuffer(byteCount))
+		controlErr := socket.raw.Control(func(descriptor uintptr) {
+			err = errors.Join(err, unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF, byteCount))
+		})
+		err = errors.Join(err, controlErr)
 	}
 	return err
 }
@@ -77,20 +87,14 @@ func (g *UDP) writePackets(batch PacketBatch) (exceedsMTU bool, err error) {
 	return g.sockets[batch.SocketIndex].writePackets(batch)
 }
 
-// ReadUntilClosed passes packets of one source to receive, all but the last of packetSize bytes. The calls for
-// different sockets are concurrent.
-func (g *UDP) ReadUntilClosed(receive func(source netip.AddrPort, packets []byte, packetSize int)) {
-	var readers sync.WaitGroup
-	for _, socket := range g.sockets {
-		readers.Go(func() { socket.readUntilClosed(receive) })
-	}
-	readers.Wait()
-}
-
 // Close ends ReadUntilClosed.
-func (g *UDP) Close() (err error) {
+func (g *UDP) Close() error {
+	err := g.readiness.file.Close()
 	for _, socket := range g.sockets {
-		err = errors.Join(err, socket.connection.Close())
+		err = errors.Join(err, socket.file.Close())
+	}
+	if errors.Is(err, os.ErrClosed) {
+		return net.ErrClosed
 	}
 	return err
 }

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,10 +19,15 @@ import (
 // readBatchCount is the number of messages in one recvmmsg. With receive offload each may hold 64 KiB of packets.
 const readBatchCount = 16
 
-// udpSocket is one member of a UDP. Like tcpStream, it uses raw, non-blocking system calls.
+// udpSocket is one member of a UDP. Like tcpStream, it uses raw, non-blocking system calls. It is not in the runtime's
+// poller, where each sent packet would wake a thread to report that the socket is writable.
 type udpSocket struct {
-	connection *net.UDPConn
-	raw        syscall.RawConn
+	file  *os.File
+	raw   syscall.RawConn
+	index SocketIndex
+	// input belongs to the goroutine to which readiness has reported the socket. receiveMessages is its method.
+	input           *receiveCall
+	receiveMessages func(descriptor uintptr)
 	// isOffloadRefused is set once the kernel or a network device has refused UDP_SEGMENT.
 	isOffloadRefused atomic.Bool
 }
@@ -32,6 +39,7 @@ type messageBuffers struct {
 	control struct {
 		unix.Cmsghdr
 		packetSize [8]byte
+		_          [32]byte // For a timestamp.
 	}
 }
 
@@ -41,16 +49,27 @@ type multiMessageHeader struct {
 	size uint32
 }
 
-func newUDPSocket(connection *net.UDPConn) (*udpSocket, error) {
-	raw, err := connection.SyscallConn()
+// newUDPSocket duplicates the descriptor of connection, which the caller closes.
+func newUDPSocket(connection *net.UDPConn, index SocketIndex) (*udpSocket, error) {
+	original, err := connection.SyscallConn()
 	if err != nil {
 		return nil, err
 	}
-	s := &udpSocket{connection: connection, raw: raw}
-	return s, raw.Control(func(descriptor uintptr) {
-		// A kernel that has UDP_GRO (Linux 5.0) has UDP_SEGMENT too. An older one would ignore the control message.
-		s.isOffloadRefused.Store(unix.SetsockoptInt(int(descriptor), unix.IPPROTO_UDP, unix.UDP_GRO, 1) != nil)
-	})
+	var descriptor int
+	controlErr := original.Control(func(original uintptr) { descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	if err = errors.Join(controlErr, err); err != nil {
+		return nil, err
+	}
+	blockingErr := unix.SetNonblock(descriptor, false) // NewFile would add it to the poller.
+	s := &udpSocket{file: os.NewFile(uintptr(descriptor), "udp"), index: index, input: newReceiveCall()}
+	s.receiveMessages = s.input.receiveMessages
+	// A kernel that has UDP_GRO (Linux 5.0) has UDP_SEGMENT too. An older one would ignore the control message.
+	s.isOffloadRefused.Store(unix.SetsockoptInt(descriptor, unix.IPPROTO_UDP, unix.UDP_GRO, 1) != nil)
+	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // PacketBatch.Age is optional.
+	if s.raw, err = s.file.SyscallConn(); err != nil || blockingErr != nil {
+		return nil, errors.Join(blockingErr, err, s.file.Close())
+	}
+	return s, nil
 }
 
 func (b *messageBuffers) buildHeader(data []byte) unix.Msghdr {
@@ -122,7 +141,7 @@ type sendCall struct {
 var sendCallPool = sync.Pool{New: func() any {
 	call := new(sendCall)
 	call.callback = func(descriptor uintptr) {
-		_, _, call.errno = unix.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&call.header)), 0)
+		_, _, call.errno = unix.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&call.header)), unix.MSG_DONTWAIT)
 	}
 	return call
 }}
@@ -136,6 +155,7 @@ func (s *udpSocket) writeMessage(address netip.AddrPort, packets []byte, packetS
 	if control := &call.buffers.control; len(packets) > packetSize {
 		control.Level, control.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
 		control.SetLen(unix.CmsgLen(2))
+		call.header.SetControllen(unix.CmsgSpace(2))
 		binary.NativeEndian.PutUint16(control.packetSize[:], uint16(packetSize))
 	} else {
 		call.header.SetControllen(0)
@@ -147,34 +167,68 @@ func (s *udpSocket) writeMessage(address netip.AddrPort, packets []byte, packetS
 	return err
 }
 
-// readUntilClosed passes packets of one source to receive, all but the last of packetSize bytes.
-func (s *udpSocket) readUntilClosed(receive func(source netip.AddrPort, packets []byte, packetSize int)) {
-	data := new([readBatchCount][64 << 10]byte)
-	buffers := make([]messageBuffers, readBatchCount)
-	headers := make([]multiMessageHeader, readBatchCount)
-	for index := range headers {
-		headers[index].Msghdr = buffers[index].buildHeader(data[index][:])
+// receiveCall holds the arguments and the result of one recvmmsg.
+type receiveCall struct {
+	data         *[readBatchCount][64 << 10]byte
+	buffers      [readBatchCount]messageBuffers
+	headers      [readBatchCount]multiMessageHeader
+	messageCount int
+}
+
+func newReceiveCall() *receiveCall {
+	call := &receiveCall{data: new([readBatchCount][64 << 10]byte)}
+	for index := range call.headers {
+		call.headers[index].Msghdr = call.buffers[index].buildHeader(call.data[index][:])
 	}
-	readBatch := func(descriptor uintptr) (mayHaveMore bool) {
-		count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, descriptor, uintptr(unsafe.Pointer(&headers[0])), readBatchCount, 0, 0, 0)
-		if errno != 0 {
-			return errno != unix.EAGAIN
-		}
-		for index := range count {
-			header, buffer := &headers[index], &buffers[index]
-			packetSize := int(header.size)
-			if header.Controllen > 0 && buffer.control.Type == unix.UDP_GRO {
-				packetSize = int(binary.NativeEndian.Uint32(buffer.control.packetSize[:]))
-			}
-			receive(buffer.getAddress(), data[index][:header.size], packetSize)
-			header.Msghdr = buffer.buildHeader(data[index][:])
-		}
-		// A short batch has emptied the socket, and any later packet is a new edge for the poller.
-		return count == readBatchCount
+	return call
+}
+
+func (c *receiveCall) receiveMessages(descriptor uintptr) {
+	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, descriptor, uintptr(unsafe.Pointer(&c.headers[0])), readBatchCount, unix.MSG_DONTWAIT, 0, 0)
+	if errno == 0 {
+		c.messageCount = int(count)
 	}
-	for {
-		if s.raw.Read(readBatch) != nil {
+}
+
+// readBatch never blocks. deliverBatch must follow it.
+func (s *udpSocket) readBatch() (messageCount, byteCount int) {
+	_ = s.raw.Control(s.receiveMessages) // It fails only after Close.
+	for index := range s.input.messageCount {
+		byteCount += int(s.input.headers[index].size)
+	}
+	return s.input.messageCount, byteCount
+}
+
+// deliverBatch passes the messages of the last readBatch to receive.
+func (s *udpSocket) deliverBatch(receive PacketReceiver) (mayHaveMore bool) {
+	call := s.input
+	if call.messageCount == 0 {
+		return false
+	}
+	now := time.Now()
+	for index := range call.messageCount {
+		header, buffer := &call.headers[index], &call.buffers[index]
+		batch := PacketBatch{Address: buffer.getAddress(), Packets: call.data[index][:header.size], PacketSize: int(header.size)}
+		batch.decodeControl(unsafe.Slice(header.Control, header.Controllen), now)
+		receive(batch)
+		header.Msghdr = buffer.buildHeader(call.data[index][:])
+	}
+	mayHaveMore, call.messageCount = call.messageCount == readBatchCount, 0
+	return mayHaveMore
+}
+
+// decodeControl sets the fields that the control messages have.
+func (b *PacketBatch) decodeControl(control []byte, now time.Time) {
+	for len(control) >= unix.CmsgLen(0) {
+		header, data, rest, err := unix.ParseOneSocketControlMessage(control)
+		switch {
+		case err != nil:
 			return
+		case header.Level == unix.IPPROTO_UDP && header.Type == unix.UDP_GRO && len(data) >= 4:
+			b.PacketSize = int(binary.NativeEndian.Uint32(data))
+		case header.Level == unix.SOL_SOCKET && header.Type == unix.SO_TIMESTAMPNS && len(data) >= int(unsafe.Sizeof(unix.Timespec{})):
+			b.Age = max(now.Sub(time.Unix((*unix.Timespec)(unsafe.Pointer(&data[0])).Unix())), 0)
 		}
+		control = rest
 	}
 }

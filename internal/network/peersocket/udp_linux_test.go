@@ -2,40 +2,116 @@ package peersocket
 
 import (
 	"net"
-	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/base/timer"
 )
 
-func TestPrioritySocketReceivesWhileOthersOverflow(t *testing.T) {
+// testGroup is a UDP that sends packets to itself. Its scheduler does not run until a test starts it.
+type testGroup struct {
+	*UDP
+	scheduler  *timer.Scheduler
+	sendPacket func(index SocketIndex, sequence byte)
+}
+
+func newTestGroup(t *testing.T) testGroup {
 	listener, group, err := BindPort("127.0.0.1:0")
 	require.NoError(t, err)
-	defer listener.Close()
-	t.Cleanup(func() { require.NoError(t, group.Close()) })
-	require.NoError(t, group.SetReadBuffer(16<<10))
-	received := make(chan struct{})
-	go group.ReadUntilClosed(func(_ netip.AddrPort, packets []byte, _ int) {
-		if SocketIndex(packets[0]) == PrioritySocket {
-			close(received)
-		}
-		<-t.Context().Done()
+	scheduler, err := timer.NewScheduler()
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		scheduler.Stop()
+		require.NoError(t, listener.Close())
+		require.NoError(t, group.Close())
 	})
-	sendPacket := func(index SocketIndex) {
-		_, err := group.writePackets(PacketBatch{Address: listener.Addr().(*net.TCPAddr).AddrPort(), Packets: []byte{byte(index)}, PacketSize: 1})
+	return testGroup{group, scheduler, func(index SocketIndex, sequence byte) {
+		_, err := group.writePackets(PacketBatch{Address: listener.Addr().(*net.TCPAddr).AddrPort(), Packets: []byte{byte(index), sequence}, PacketSize: 2})
 		require.NoError(t, err)
+	}}
+}
+
+func receiveValue[Value any](t *testing.T, values <-chan Value) (value Value) {
+	t.Helper()
+	select {
+	case value = <-values:
+	case <-time.After(time.Minute):
+		t.Fatal("timeout while waiting for a packet")
 	}
+	return value
+}
+
+func TestPrioritySocketReceivesWhileOthersOverflow(t *testing.T) {
+	group := newTestGroup(t)
+	require.NoError(t, group.SetReadBuffer(16<<10))
 	for index := PrioritySocket + 1; index < SocketCount; index++ {
 		for range 1000 {
-			sendPacket(index)
+			group.sendPacket(index, 0)
 		}
 		require.NotZero(t, group.sockets[index].getDropCount())
 	}
-	sendPacket(PrioritySocket)
-	select {
-	case <-received:
-	case <-time.After(time.Minute):
-		t.Fatal("the packet for PrioritySocket did not arrive")
+	received := make(chan SocketIndex)
+	go group.ReadUntilClosed(ReadOptions{Scheduler: group.scheduler, AllowsPolling: func() bool { return false }, Receive: func(batch PacketBatch) {
+		if t.Context().Err() == nil {
+			received <- SocketIndex(batch.Packets[0])
+		}
+		<-t.Context().Done()
+	}})
+	for range SocketCount - 1 {
+		receiveValue(t, received)
+	}
+	group.sendPacket(PrioritySocket, 0)
+	require.Equal(t, PrioritySocket, receiveValue(t, received))
+}
+
+func TestPollsKeepTheOrderOfEachSocket(t *testing.T) {
+	group := newTestGroup(t)
+	go group.scheduler.RunUntilStopped()
+	var received [SocketCount]chan byte
+	for index := range received {
+		received[index] = make(chan byte, 256)
+	}
+	go group.ReadUntilClosed(ReadOptions{Scheduler: group.scheduler, AllowsPolling: func() bool { return true }, Receive: func(batch PacketBatch) {
+		received[batch.Packets[0]] <- batch.Packets[1]
+	}})
+	// The bursts cover single wake-ups, polls and the workers, and the pauses end the polls.
+	for round := range 100 {
+		for sequence := range byte(round) {
+			for index := range SocketIndex(SocketCount) {
+				group.sendPacket(index, sequence)
+			}
+		}
+		for _, sequences := range received {
+			for sequence := range byte(round) {
+				require.Equal(t, sequence, receiveValue(t, sequences))
+			}
+		}
+		time.Sleep(time.Duration(round%3) * PollInterval)
+	}
+}
+
+func TestFrequentPacketsArePolledUntilTheSocketIsEmpty(t *testing.T) {
+	for _, allowsPolling := range []bool{false, true} {
+		group := newTestGroup(t)
+		packetCount := 0
+		reader := newPacketReader(group.UDP, ReadOptions{
+			Scheduler: group.scheduler, AllowsPolling: func() bool { return allowsPolling }, Receive: func(PacketBatch) { packetCount++ },
+		})
+		reader.handleSockets(1 << PrioritySocket)
+		require.False(t, reader.isPolling, "after one wake-up")
+		reader.lastWakeAt = time.Hour
+		reader.handleSockets(1 << PrioritySocket)
+		require.Equal(t, allowsPolling, reader.isPolling)
+		if allowsPolling {
+			group.sendPacket(PrioritySocket, 0)
+			reader.pollSockets()
+			require.Equal(t, 1, packetCount)
+			require.True(t, reader.isPolling, "after a poll with a packet")
+			reader.pollSockets()
+			require.False(t, reader.isPolling, "after an empty poll")
+			require.Zero(t, reader.disarmed)
+		}
 	}
 }

@@ -52,7 +52,10 @@ func (p *peer) writePackets(output *packetBuffer) (exceedsMTU bool) {
 
 // sendPackets sends what is due, and schedules the next call. It leaves each large backlog to the link's writer,
 // because its callers also serve the lease channel and other peers.
-func (p *peer) sendPackets(now time.Duration) {
+func (p *peer) sendPackets(now time.Duration) { p.sendPacketsUpTo(now, maxInlineBytes) }
+
+// sendPacketsUpTo is sendPackets for backlogs of up to maxBytes.
+func (p *peer) sendPacketsUpTo(now time.Duration, maxBytes int64) {
 	deadline := datagram.Never
 	for channel := range p.links {
 		l := &p.links[channel]
@@ -61,7 +64,7 @@ func (p *peer) sendPackets(now time.Duration) {
 		}
 		l.checkDatagramPath(now)
 		if l.sender.GetDeadline() <= now {
-			if l.hasLargeBacklog() {
+			if l.hasLargeBacklog(maxBytes) {
 				l.signalWriter()
 				continue
 			}
@@ -80,8 +83,8 @@ func (p *peer) sendPackets(now time.Duration) {
 }
 
 // hasLargeBacklog is false while the writer may block on the socket.
-func (l *link) hasLargeBacklog() bool {
-	return !l.isWriting && (l.sender.GetRetransmissionCount() > 1 || l.isDatagram && l.payloadBytes.Load() > maxInlineBytes)
+func (l *link) hasLargeBacklog(maxBytes int64) bool {
+	return !l.isWriting && (l.sender.GetRetransmissionCount() > 1 || l.isDatagram && l.payloadBytes.Load() > maxBytes)
 }
 
 // sendBacklog sends the packets that are due from the link's writer, and releases the mutex for the system calls.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"net"
 	"net/netip"
+	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/network/peersocket"
@@ -17,6 +18,8 @@ const (
 	maxTakenBytes = 1 << 20
 	// maxReceiveQueueBytes stops a sender that continues beyond its receive window.
 	maxReceiveQueueBytes = receiveQueueLimit + MaxMessageSize
+	// minDistantRoundTrip is the round trip from which a poll adds no more delay to a message than the engine's flush interval does.
+	minDistantRoundTrip = 20 * peersocket.PollInterval
 )
 
 // datagramSession is one end of a datagram stream. It lives exactly as long as the TCP connection whose handshake
@@ -135,12 +138,17 @@ func (t *Transport) findSession(packets []byte, packetSize int) (*datagramSessio
 // readPackets passes the received packets through the network until packetSocket is closed.
 func (t *Transport) readPackets() {
 	receiver := t.receiveBatch // A method value allocates.
-	t.packetSocket.ReadUntilClosed(func(source netip.AddrPort, packets []byte, packetSize int) {
-		if session, packets := t.findSession(packets, packetSize); session != nil {
-			batch := peersocket.PacketBatch{Address: source, Packets: packets, PacketSize: packetSize, SocketIndex: getSocketIndex(session.id)}
+	t.packetSocket.ReadUntilClosed(peersocket.ReadOptions{Scheduler: t.scheduler, AllowsPolling: t.hasDistantPeer, Receive: func(batch peersocket.PacketBatch) {
+		if session, packets := t.findSession(batch.Packets, batch.PacketSize); session != nil {
+			batch.Packets, batch.SocketIndex = packets, getSocketIndex(session.id)
 			t.network.DeliverPackets(session.route.site, batch, receiver)
 		}
-	})
+	}})
+}
+
+// hasDistantPeer reports whether a stream with a round trip of minDistantRoundTrip has recently been in use.
+func (t *Transport) hasDistantPeer() bool {
+	return t.scheduler.GetTime() < time.Duration(t.distantPeerUntil.Load())
 }
 
 func (t *Transport) receiveBatch(batch peersocket.PacketBatch) {
@@ -178,6 +186,9 @@ func (s *datagramSession) receivePackets(source netip.AddrPort, packets []byte, 
 			p.streams.CloseSession(s.id)
 			s.socket.resetConnection()
 		}
+	}
+	if lease := p.links[LeaseChannel].sender; lease != nil && lease.GetMinRoundTrip() >= minDistantRoundTrip {
+		p.transport.distantPeerUntil.Store(int64(now + time.Second))
 	}
 	p.sendPackets(now)
 	return packets, len(s.frames.payloads) > 0

@@ -14,7 +14,7 @@ import (
 const (
 	// batchSize is the capacity of the buffer that coalesces small frames into one write.
 	batchSize = 64 << 10
-	// maxInlineBytes bounds the backlog that another goroutine than the link's writer encrypts and writes.
+	// maxInlineBytes bounds the backlog that a caller of Send, a socket's reader or a timer encrypts and writes.
 	maxInlineBytes = 4 << 10
 	// Send itself writes at most one message in inlineInterval on average, and inlineBurstCount at once.
 	inlineInterval   = 2 * time.Millisecond
@@ -22,7 +22,7 @@ const (
 )
 
 // inlineLimiter decides whether Send writes a message itself. That saves a mostly idle node a wake-up, but the
-// caller holds the engine's lock, so a busy node leaves every write to the writers (journal/transport.md).
+// caller holds the engine's lock, so a busy node leaves every write to the flusher (journal/transport.md).
 type inlineLimiter struct{ busyUntil atomic.Int64 }
 
 // admitMessage may miss a concurrent call.
@@ -49,6 +49,7 @@ type link struct {
 	handoff        handoffQueue // Open while there is a socket. Its messages follow those of queue.
 	// payloadBytes and messageCount cover both queues.
 	payloadBytes, messageCount atomic.Int64
+	isFlushPending             atomic.Bool // Belongs to the flusher.
 
 	// The peer's mutex guards the rest.
 	queue      messageQueue     // Waiting for the socket.
@@ -85,8 +86,10 @@ func (l *link) sendMessage(prefix, payload []byte) {
 	case !l.handoff.tryPushMessage(message):
 		l.queueAndConnect(message)
 	case isInline && l.peer.mutex.TryLock():
-		l.flushWithoutBlocking()
+		l.flushWithoutBlocking(maxInlineBytes)
 		l.peer.mutex.Unlock()
+	case l.payloadBytes.Load() <= maxFlusherBytes:
+		l.transport.flusher.requestFlush(l)
 	default:
 		l.signalWriter()
 	}
@@ -141,8 +144,8 @@ func (l *link) dropExpiredMessages() {
 }
 
 // flushWithoutBlocking makes one write from the calling goroutine, and wakes the writer only for a remainder or
-// for many datagrams.
-func (l *link) flushWithoutBlocking() {
+// for over maxBytes of datagrams.
+func (l *link) flushWithoutBlocking(maxBytes int64) {
 	l.handoff.moveMessages(&l.queue, l.socket != nil)
 	if l.socket == nil || l.queue.getLength() == 0 {
 		return
@@ -151,7 +154,7 @@ func (l *link) flushWithoutBlocking() {
 		l.chooseStream()
 	}
 	if l.isDatagram {
-		l.peer.sendPackets(l.transport.scheduler.GetTime())
+		l.peer.sendPacketsUpTo(l.transport.scheduler.GetTime(), maxBytes)
 		return
 	}
 	if l.isWriting {

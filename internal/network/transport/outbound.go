@@ -224,7 +224,7 @@ func (l *link) attachSocket(socket *stream, route *route, request, reply handsha
 	if l.hasProbe {
 		l.peer.sendPackets(l.transport.scheduler.GetTime())
 	}
-	l.flushWithoutBlocking()
+	l.flushWithoutBlocking(maxInlineBytes)
 	return nil
 }
 

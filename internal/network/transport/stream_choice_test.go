@@ -149,7 +149,7 @@ func TestSendLeavesManyDatagramsToWriter(t *testing.T) {
 	countBefore := peer.streams.GetStatistics().SentCount
 	peer.links[FeedChannel].addUsage(1, len(payload))
 	peer.links[FeedChannel].queue.pushMessage(queuedMessage{frame: encodeFrame(nil, payload)})
-	peer.links[FeedChannel].flushWithoutBlocking()
+	peer.links[FeedChannel].flushWithoutBlocking(maxInlineBytes)
 	countAfter := peer.streams.GetStatistics().SentCount
 	peer.mutex.Unlock()
 	require.Equal(t, countBefore, countAfter)

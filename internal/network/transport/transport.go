@@ -123,10 +123,12 @@ type Transport struct {
 
 	sendMemory, receiveMemory memoryBudget
 	inlineLimiter             inlineLimiter
+	flusher                   flusher
 
-	sessions        sync.Map // From datagram.SessionID to *datagramSession.
-	streamRate      datagram.StreamRate
-	sessionSequence atomic.Uint32
+	sessions         sync.Map // From datagram.SessionID to *datagramSession.
+	streamRate       datagram.StreamRate
+	sessionSequence  atomic.Uint32
+	distantPeerUntil atomic.Int64 // In the scheduler's time.
 
 	connectionSequence   atomic.Uint64
 	connections          connectionCounter
@@ -170,6 +172,7 @@ func Listen(options Options) (*Transport, error) {
 		scheduler:    scheduler,
 		incarnation:  rand.Uint64(),
 		startedAt:    time.Now(),
+		flusher:      flusher{hasLinks: make(chan struct{}, 1)},
 	}
 	t.timeouts.probe, t.timeouts.fallback = 4*time.Second, 300*time.Millisecond
 	t.timeouts.receipt = computeReceiptTimeout(options.LeasePeriod)
@@ -184,6 +187,7 @@ func Listen(options Options) (*Transport, error) {
 	context.AfterFunc(t.context, scheduler.Stop)
 	t.startGoroutine(scheduler.RunUntilStopped)
 	t.startGoroutine(t.readPackets)
+	t.startGoroutine(func() { t.flusher.runUntilClosed(t.context.Done()) })
 	return t, nil
 }
 

@@ -74,6 +74,9 @@ func (s *Sender) GetStallDuration(now time.Duration) time.Duration {
 // GetPacketSize returns the size limit of new packets.
 func (s *Sender) GetPacketSize() int { return s.packetSize }
 
+// GetMinRoundTrip returns the shortest recent round trip, or zero before the first sample.
+func (s *Sender) GetMinRoundTrip() time.Duration { return s.congestion.minRoundTrip }
+
 // GetRetransmissionCount returns the number of segments that wait for retransmission.
 func (s *Sender) GetRetransmissionCount() int { return len(s.lostSequences) }
 
