@@ -73,9 +73,16 @@ func (p *pipeline) runQueuedSlots(ctx context.Context) {
 }
 
 func (p *pipeline) runInOrder(ctx context.Context, indexes []int) {
-	for maxLength := len(indexes); len(indexes) > 0; {
+	for maxLength, hasRecords := len(indexes), true; len(indexes) > 0; {
 		batch := p.selectBatch(indexes[:min(len(indexes), maxLength)])
+		if !hasRecords {
+			batch = batch[:findRepeatedWrite(batch)]
+		}
 		results, err := p.client.runBatch(ctx, batch)
+		if errors.Is(err, errRecordUnavailable) {
+			hasRecords = false
+			continue
+		}
 		if len(batch) > 1 && exceedsLimit(err) { // The client cannot know the sizes of the stored values.
 			maxLength = len(batch) / 2
 			continue
@@ -114,12 +121,31 @@ func (p *pipeline) selectBatch(indexes []int) (batch []Command) {
 	return batch
 }
 
+// findRepeatedWrite returns the index of the first command that may write a key of an earlier write, or else len(commands).
+func findRepeatedWrite(commands []Command) int {
+	writtenKeys := make(map[string]bool)
+	for index, command := range commands {
+		if !command.isWrite() {
+			continue
+		}
+		if slices.ContainsFunc(command.keys, func(key string) bool { return writtenKeys[key] }) {
+			return index
+		}
+		for _, key := range command.keys {
+			writtenKeys[key] = true
+		}
+	}
+	return len(commands)
+}
+
 // runBatch sends several commands with a write as a transaction. They then have one outcome, so that a repeated attempt
 // cannot change their order.
 func (c *Client) runBatch(ctx context.Context, commands []Command) ([]Result, error) {
 	switch {
 	case !slices.ContainsFunc(commands, Command.isWrite):
 		return c.runReads(ctx, getSharedSlot(commands), commands)
+	case len(commands) > 1 && !c.identity.IsLowPriority && findRepeatedWrite(commands) < len(commands):
+		return c.runWriteTransaction(ctx, commands, repeatingCommands, nil)
 	case len(commands) > 1:
 		return c.runWriteTransaction(ctx, commands, pipelinedCommands, nil)
 	default:

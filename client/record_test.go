@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -10,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/client"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 func skipAtEarlierRelease(t *testing.T) {
@@ -51,19 +51,27 @@ func TestUserWithRequireOnceNeedsNoPatternForRecords(t *testing.T) {
 	require.ErrorIs(t, c.Set(ctx, prefix+":freeze", nil, 0), client.ErrRefused)
 }
 
+// With NODE_BINARY, this covers a cluster without deduplication records.
 func TestChangeStreamHasEachWriteOfAPipeline(t *testing.T) {
 	t.Parallel()
-	c, ctx, key := connectClient(t, client.Options{}), t.Context(), createPrefix()
+	c, ctx, prefix := connectClient(t, client.Options{}), t.Context(), createPrefix()
+	spent, freeze, end := prefix+"spent", prefix+"freeze", prefix+"end"
 	cursor, errDone := getValue(c.GetCursor(ctx)), errors.New("done")
-	getValue(c.RunPipeline(ctx, client.NewIncrement(key, 1), client.NewIncrement(key, 1)))
-	var values []string
-	require.ErrorIs(t, c.FollowChanges(ctx, cursor, client.ChangeConsumer{Pattern: key, HandleChanges: func(changes []client.Change) error {
+	getValue(c.RunPipeline(ctx, client.NewIncrement(spent, 1), client.NewIncrement(spent, 1), client.NewSet(freeze, []byte("a"), 0), client.NewDelete(freeze)))
+	getValue(c.RunPipeline(ctx, client.NewSet(freeze, []byte("b"), 0), client.NewSet(freeze, []byte("c"), 0))) // Plain writes.
+	getValue(c.RunTransaction(ctx, client.NewIncrement(spent, 1), client.NewIncrement(spent, 1), client.NewSet(end, nil, 0)))
+	var writes []string
+	lastIndexes := map[string]uint64{}
+	require.ErrorIs(t, c.FollowChanges(ctx, cursor, client.ChangeConsumer{Pattern: prefix + "*", HandleChanges: func(changes []client.Change) error {
 		for _, change := range changes {
-			if values = append(values, string(change.Value)); string(change.Value) == "2" {
-				return errDone
-			}
+			assert.Greater(t, change.Index, lastIndexes[change.Key])
+			writes, lastIndexes[change.Key] = append(writes, fmt.Sprintf("%s=%s", change.Key[len(prefix):], change.Value)), change.Index
+		}
+		if lastIndexes[end] != 0 {
+			return errDone
 		}
 		return nil
 	}}), errDone)
-	assert.Equal(knownissue.ExpectFailure(t, "client-pipeline-merges-changes"), []string{"1", "2"}, values)
+	assert.ElementsMatch(t, []string{"spent=2", "freeze=a"}, writes[1:3])
+	assert.Equal(t, []string{"spent=1", "freeze=", "freeze=b", "freeze=c", "spent=4", "end="}, append(writes[:1:1], writes[3:]...))
 }

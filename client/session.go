@@ -35,7 +35,7 @@ func (s *session) startCall() *session {
 
 func (s *session) appendCallCommand(buffer []byte, keyspace topology.KeyspaceID, form writeForm, age time.Duration) []byte {
 	arguments := []string{"CLIENT", "CALL", s.id, strconv.FormatUint(s.sequence, 10), strconv.FormatUint(s.nonce, 10), strconv.Itoa(int(keyspace))}
-	if form == pipelinedCommands {
+	if form == pipelinedCommands || form == repeatingCommands {
 		arguments = append(arguments, "PIPELINE")
 	}
 	if age >= protocol.MinReportedCallAge {

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -35,7 +36,12 @@ const (
 	atomicCommands
 	// pipelinedCommands are sent as a transaction only to share one outcome.
 	pipelinedCommands
+	// repeatingCommands are pipelinedCommands that write a key several times. The change stream has each write only under a record.
+	repeatingCommands
 )
+
+// errRecordUnavailable is the result of repeatingCommands that had no effect, because they cannot have a record.
+var errRecordUnavailable = errors.New("the call cannot have a deduplication record")
 
 // writeCall is the routing.Operation of one command or transaction.
 type writeCall struct {
@@ -77,7 +83,9 @@ func (c *Client) runWrite(ctx context.Context, commands []Command, form writeFor
 		return Result{}, newRefusal(ctx.Err())
 	}
 	call.keyspace, call.IsUrgent = call.Slot.GetKeyspace(), c.isUrgentWrite(commands)
-	call.chooseDeduplication()
+	if call.chooseDeduplication(); call.lacksRequiredRecord() {
+		return Result{}, errRecordUnavailable
+	}
 	defer call.dropRecord()
 	c.writer.StartWrite(&call.Write)
 	var err error
@@ -89,6 +97,9 @@ func (c *Client) runWrite(ctx context.Context, commands []Command, form writeFor
 	}
 	if err != nil {
 		return Result{}, err
+	}
+	if call.lacksRequiredRecord() {
+		return Result{}, errRecordUnavailable
 	}
 	var reply protocol.Reply
 	if err := reply.Decode(call.reply); err != nil {
@@ -111,7 +122,7 @@ func (c *Client) isUrgentWrite(commands []Command) bool {
 // and neither does a call that is never resent.
 func (w *writeCall) chooseDeduplication() {
 	c := w.client
-	isRequired := c.resendsAllWrites && w.Reservation == nil || c.requiresOnce.Load()
+	isRequired := c.resendsAllWrites && w.Reservation == nil || c.requiresOnce.Load() || w.form == repeatingCommands
 	isUseful := w.Reservation == nil && slices.ContainsFunc(w.commands, func(command Command) bool { return command.kind == kindWrite || command.idKey != "" })
 	switch w.dropRecord(); {
 	case !isRequired && !isUseful || !slices.ContainsFunc(w.commands, Command.isWrite):
@@ -123,6 +134,8 @@ func (w *writeCall) chooseDeduplication() {
 		w.usesRecord, w.idKeys = true, nil
 	}
 }
+
+func (w *writeCall) lacksRequiredRecord() bool { return w.form == repeatingCommands && !w.usesRecord }
 
 func (w *writeCall) dropRecord() {
 	if w.usesRecord = false; w.session != nil {
@@ -175,7 +188,7 @@ func (w *writeCall) HandleReply(reply []byte, mayHaveRun bool) (isAccepted bool)
 		return true
 	}
 	w.changeCount++
-	return w.Reservation != nil // The refusal has ended its watches.
+	return w.Reservation != nil || w.lacksRequiredRecord() // The refusal has ended a reservation's watches.
 }
 
 // changeDeduplication reports whether it has removed the cause of refusal.

@@ -54,7 +54,7 @@ func startFakeNode(t *testing.T, options Options, isEarlierRelease bool, getRepl
 }
 
 func TestLostReplyIsFollowedOnlyByTheSameDeduplicatedAttempt(t *testing.T) {
-	set, increment := NewSet("k", nil, 0), NewIncrement("k", 1)
+	set, increment := NewSet("{k}2", nil, 0), NewIncrement("k", 1)
 	newWrite := func(arguments ...string) Command { return newKeyCommand(kindWrite, arguments...) }
 	for name, test := range map[string]struct {
 		commands                                                 []Command
@@ -98,6 +98,21 @@ func TestLostReplyIsFollowedOnlyByTheSameDeduplicatedAttempt(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestPipelineWithoutRecordRepeatsNoKeyInATransaction(t *testing.T) {
+	for _, refusal := range []string{protocol.ReplyNeedsVersion10, protocol.ReplyNoSpaceForRecord} {
+		n := startFakeNode(t, Options{}, false, func(_ int, attempt string) string {
+			if strings.Contains(attempt, "CLIENT CALL") {
+				return refusal
+			}
+			return "+OK\r\n"
+		})
+		_, err := n.client.RunPipeline(t.Context(), NewSet("k", []byte("1"), 0), NewSet("k", []byte("2"), 0))
+		require.NoError(t, err)
+		require.Regexp(t, "CLIENT CALL .* PIPELINE", <-n.attempts)
+		require.Equal(t, []string{"SET k 1\n", "SET k 2\n"}, []string{<-n.attempts, <-n.attempts})
 	}
 }
 

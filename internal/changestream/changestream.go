@@ -43,7 +43,7 @@ func (r *Record) IsHash() bool { return r.Encoding == keyvalue.PlainHash }
 type Change struct {
 	Record
 	Range topology.RangeID
-	// Index is that of the log entry. The changes of one transaction share it.
+	// Index is that of the log entry. The changes of one transaction share it. See rangelog.WriteHistory for those of a pipeline.
 	Index uint64
 	// Time lies between the start of the command and the first instant at which any client could see its effect.
 	Time Time

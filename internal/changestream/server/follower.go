@@ -181,6 +181,11 @@ func (f *Follower) addRecord(followed *followedRange, record *changelog.Record) 
 	if err != nil {
 		return err
 	}
+	if !f.IncludesDeadlines { // Such a reader builds cuts, which include all writes of an entry or none.
+		if err := entry.ExpandHistory(); err != nil {
+			return err
+		}
+	}
 	if entry.Kind == rangelog.DictionaryEntry {
 		entry.Writes = nil
 	}
@@ -202,7 +207,7 @@ func (f *Follower) addRecord(followed *followedRange, record *changelog.Record) 
 				return err
 			}
 			f.frame.Changes = append(f.frame.Changes, changestream.Change{
-				Record: converted, Range: record.Range, Index: record.Index, Time: followed.CompleteTime + 1, User: string(entry.GetUser()),
+				Record: converted, Range: record.Range, Index: write.Version, Time: followed.CompleteTime + 1, User: string(entry.GetUser()),
 				ChangeDeadlines: f.getDeadlines(entry, index), IsTimeInexact: entry.IsStampInexact && f.MarksInexactTimes,
 			})
 		}

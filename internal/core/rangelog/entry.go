@@ -89,6 +89,7 @@ type Entry struct {
 	// IsStampInexact is set if the timestamp may precede the proposal.
 	IsStampInexact bool
 	userOffset     uint32 // In Data, or zero.
+	historyOffset  uint32 // In Data, or zero.
 	Data           []byte
 	Request        RequestID
 	Reply          []byte

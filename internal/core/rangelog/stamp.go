@@ -14,6 +14,7 @@ const (
 	hasRenewedExpirationFlag
 	hasPassedExpirationsFlag
 	isStampInexactFlag // It names no field.
+	hasHistoryFlag
 )
 
 // typicalStampSize is the capacity that EncodeCommand leaves for AppendStamp, beyond what its own estimate leaves.
@@ -21,9 +22,9 @@ const typicalStampSize = 16
 
 // AppendStamp completes the data of a command entry. stamp is zero if the entry's timestamp is its visibility time, so a
 // scheduled entry without a user does not grow.
-func AppendStamp(data []byte, stamp Schedule, isInexact bool, user string, effects ExpirationEffects) []byte {
+func AppendStamp(data []byte, stamp Schedule, isInexact bool, user string, effects ExpirationEffects, history *WriteHistory) []byte {
 	flags := hasStampFlag*wire.EncodeBool(stamp != Schedule{}) | hasUserFlag*wire.EncodeBool(user != "") | effects.getFlags() |
-		isStampInexactFlag*wire.EncodeBool(isInexact)
+		isStampInexactFlag*wire.EncodeBool(isInexact) | hasHistoryFlag*wire.EncodeBool(history.ReservedCount > 0)
 	if flags != 0 {
 		data = binary.AppendUvarint(data, flags)
 	}
@@ -33,7 +34,10 @@ func AppendStamp(data []byte, stamp Schedule, isInexact bool, user string, effec
 	if flags&hasUserFlag != 0 {
 		data = wire.AppendBytes(data, []byte(user))
 	}
-	return effects.appendFields(data)
+	if data = effects.appendFields(data); flags&hasHistoryFlag != 0 {
+		data = history.appendTo(data)
+	}
+	return data
 }
 
 func (e *Entry) readStamp(reader *wire.Reader) {
@@ -49,6 +53,9 @@ func (e *Entry) readStamp(reader *wire.Reader) {
 		reader.ReadBytes()
 	}
 	e.ExpirationEffects, e.IsStampInexact = readExpirationEffects(reader, flags, len(e.Writes)), flags&isStampInexactFlag != 0
+	if flags&hasHistoryFlag != 0 {
+		e.historyOffset = uint32(len(e.Data) - reader.GetRemainingSize())
+	}
 }
 
 // GetTime returns the leader's timestamp in Unix nanoseconds. It is zero for an entry without writes, and for an

@@ -24,7 +24,7 @@ func TestStampEncoding(t *testing.T) {
 		{stamp: when, isInexact: true, expectedSize: 8},
 	} {
 		data := EncodeCommand(RequestID{}, test.schedule, nil, []storage.Write{{Key: []byte("key")}})
-		entry, err := DecodeEntry(storage.Position{}, AppendStamp(data, test.stamp, test.isInexact, test.user, test.effects))
+		entry, err := DecodeEntry(storage.Position{}, AppendStamp(data, test.stamp, test.isInexact, test.user, test.effects, &WriteHistory{}))
 		require.NoError(t, err)
 		require.Equal(t, []any{when.VisibleAt, test.stamp, test.user}, []any{entry.GetTime(), entry.Stamp, string(entry.GetUser())})
 		require.Equal(t, test.effects, entry.ExpirationEffects)

@@ -225,7 +225,7 @@ func (v *voter) processProposals() {
 			v.requestStep()
 			return false
 		}
-		batch = append(batch, next)
+		batch = append(v.appendReservedEntries(batch, next.Index), next)
 		e.recordProposedEntry(p, next)
 		e.recordReply(p.request, next.Reply)
 		e.countValueBytes(next.Writes)
@@ -257,7 +257,15 @@ func (v *voter) getNextPosition(batch []*rangelog.Entry) storage.Position {
 	return storage.Position{Term: v.getTerm(), Index: v.log.GetLastIndex() + uint64(len(batch)) + 1}
 }
 
-// evaluateProposal returns the entry that follows the whole log and batch, or nil while it waits for the dictionaries.
+// appendReservedEntries fills batch up to nextIndex with the empty entries of a rangelog.WriteHistory.
+func (v *voter) appendReservedEntries(batch []*rangelog.Entry, nextIndex uint64) []*rangelog.Entry {
+	for v.getNextPosition(batch).Index < nextIndex {
+		batch = append(batch, &rangelog.Entry{Position: v.getNextPosition(batch)})
+	}
+	return batch
+}
+
+// evaluateProposal returns the entry that follows the whole log, batch and its own reserved entries, or nil while it waits for the dictionaries.
 func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time.Duration) (*rangelog.Entry, error) {
 	e, request, records := v.replica.engine, p.request, v.getLatestRecords(p, batch)
 	decodingWork, isPlain, err := v.decompressLoggedRecords(records)
@@ -271,8 +279,9 @@ func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time
 	v.refuseLateRenewal(p, records, now, &outcome, &when)
 	e.refuseForeignKeys(request, &outcome, &when)
 	v.limitGrowth(request, records, &outcome, &when)
-	p.evaluationWork = decodingWork + outcome.Work + v.compressWrites(p, outcome.Writes, position.Index)
+	p.evaluationWork = decodingWork + outcome.Work + v.compressWrites(p, outcome.Writes, position.Index+uint64(outcome.History.ReservedCount))
 	v.limitSpace(p, &outcome, &when)
+	position.Index += uint64(outcome.History.ReservedCount)
 	if len(outcome.Writes) > 0 {
 		v.recordArrival(p)
 		e.recordReplacedExpirations(request, records, now)

@@ -45,7 +45,7 @@ func (v *voter) limitSpace(p *proposal, outcome *command.Outcome, when *rangelog
 	if e.isSpaceAmple() {
 		return
 	}
-	byteCount := int64(len(outcome.Reply)) + rangelog.EntryOverhead
+	byteCount := int64(len(outcome.Reply)) + rangelog.EntryOverhead + outcome.History.GetLogSize()
 	for index := range outcome.Writes {
 		byteCount += int64(len(outcome.Writes[index].Key) + len(outcome.Writes[index].Value))
 	}

@@ -21,7 +21,7 @@ func (v *voter) encodeEntry(p *proposal, when rangelog.Schedule, outcome command
 	if stamp.VisibleAt == when.VisibleAt {
 		stamp = rangelog.Schedule{}
 	}
-	return rangelog.AppendStamp(rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes), stamp, isInexact, p.request.User, outcome.ExpirationEffects)
+	return rangelog.AppendStamp(rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes), stamp, isInexact, p.request.User, outcome.ExpirationEffects, &outcome.History)
 }
 
 // assignStamp returns the timestamp of the next entry that has writes.

@@ -27,6 +27,7 @@ type Call struct {
 	// Keyspace is the same in all attempts, because the ranges of another keyspace lack the record.
 	Keyspace topology.KeyspaceID
 	// IsPipeline states that the commands share the transaction only to share its record, and need not be atomic.
+	// The change stream then gets the writes of each.
 	IsPipeline bool
 }
 

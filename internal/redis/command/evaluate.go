@@ -16,6 +16,8 @@ type Outcome struct {
 	Reply []byte
 	// Writes holds the final record of each changed key, with Version zero. It aliases the request and the records.
 	Writes []storage.Write
+	// History is zero unless a pipeline wrote a key several times. The leader must append its empty entries.
+	History rangelog.WriteHistory
 	// Work is the CPU time that the sizes of the request and of its reply do not bound, in copied bytes.
 	Work int
 	// HasDeniedWrite is set if a script tried to write a key that RestrictScriptWrites excludes, even if it caught the error.
@@ -56,6 +58,8 @@ type keyState struct {
 	isChanged bool
 	// expiredAt is the expiration time of the record if its expiry is the only change, and otherwise zero.
 	expiredAt int64
+	// writeNumber counts the evaluation's writes up to the key's last one, and is zero if no command has written it.
+	writeNumber int
 }
 
 type evaluation struct {
@@ -65,6 +69,7 @@ type evaluation struct {
 	states     []keyState
 	reply      []byte
 	work       int // See maxWork.
+	writeCount int
 
 	request        *Request // Nil for a script that a connection runs on its own records.
 	scriptCost     ScriptCost
@@ -139,6 +144,7 @@ func (e *evaluation) evaluateRequest(r *Request, records []storage.Record) Outco
 	case r.kind == kindTransaction:
 		e.reply = AppendArrayHeader(nil, len(r.operations))
 	}
+	history := newHistoryBuilder(r)
 	for index := range r.operations {
 		if e.work > maxWork && !r.endsLoggedRead(index) {
 			return expiries.replaceReply(AppendError(nil, errTooMuchWork))
@@ -149,10 +155,15 @@ func (e *evaluation) evaluateRequest(r *Request, records []storage.Record) Outco
 		if len(e.reply) > MaxReplySize {
 			return expiries.replaceReply(AppendError(nil, protocol.NewLimitError("reply size", len(e.reply), MaxReplySize)))
 		}
+		if err := history.addOperation(e, &r.operations[index]); err != nil {
+			return expiries.replaceReply(AppendError(nil, err))
+		}
 	}
 	outcome, size := e.collectWrites(r.Keys)
-	if size > MaxRequestSize {
-		return expiries.replaceReply(AppendError(nil, protocol.NewLimitError("size of written records", size, MaxRequestSize)))
+	var replacedSize int
+	outcome.History, replacedSize = history.finishHistory(e)
+	if size += replacedSize; size > MaxRequestSize {
+		return expiries.replaceReply(AppendError(nil, newWrittenSizeError(size)))
 	}
 	if !r.IsBlind {
 		outcome.RenewedExpiration = e.findRenewedExpiration(records)
@@ -162,6 +173,10 @@ func (e *evaluation) evaluateRequest(r *Request, records []storage.Record) Outco
 		r.addRecord(&outcome, size)
 	}
 	return outcome
+}
+
+func newWrittenSizeError(size int) error {
+	return protocol.NewLimitError("size of written records", size, MaxRequestSize)
 }
 
 func (o Outcome) replaceReply(reply []byte) Outcome {
@@ -239,10 +254,15 @@ func (e *evaluation) setEncodedValue(keyIndex int, encoding storage.Encoding, va
 		e.deleteKey(keyIndex)
 		return
 	}
-	e.states[keyIndex] = keyState{Record: storage.Record{Value: value, ExpiresAt: expiresAt, Exists: true, Encoding: encoding}, isChanged: true}
+	e.writeRecord(keyIndex, storage.Record{Value: value, ExpiresAt: expiresAt, Exists: true, Encoding: encoding})
 }
 
-func (e *evaluation) deleteKey(keyIndex int) { e.states[keyIndex] = keyState{isChanged: true} }
+func (e *evaluation) deleteKey(keyIndex int) { e.writeRecord(keyIndex, storage.Record{}) }
+
+func (e *evaluation) writeRecord(keyIndex int, record storage.Record) {
+	e.writeCount++
+	e.states[keyIndex] = keyState{Record: record, isChanged: true, writeNumber: e.writeCount}
+}
 
 func evaluateEcho(e *evaluation, o *operation) (err error) {
 	e.reply, err = AppendEchoReply(e.reply, o.arguments)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/keyvalue"
 	"github.com/leasekv/leasekv/internal/changestream"
 	changeserver "github.com/leasekv/leasekv/internal/changestream/server"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
@@ -78,7 +79,9 @@ func (r *changeReader) selectSource() {
 }
 
 func newChangeFollower(source *process, cursor changestream.Progress) *changeserver.Follower {
-	follower := changeserver.NewFollower(source.engine, source.changes, []changestream.Progress{cursor}, func(*storage.Write) bool { return true })
+	follower := changeserver.NewFollower(source.engine, source.changes, []changestream.Progress{cursor}, func(write *storage.Write) bool {
+		return !keyvalue.IsDeduplicationKey(write.Key)
+	})
 	follower.MarksInexactTimes = true
 	return follower
 }

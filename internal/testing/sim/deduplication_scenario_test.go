@@ -3,9 +3,11 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/keyvalue"
+	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/redis/command"
@@ -20,13 +22,15 @@ type recordedCall struct {
 	session  int
 	sequence uint64
 	keyspace topology.KeyspaceID
+	// repeatCount further increments make the call a pipeline.
+	repeatCount int
 }
 
 // startCall returns the reply, which is empty until the attempt has ended.
 func (s *simulation) startCall(id topology.NodeID, call recordedCall) (reply *string) {
 	request, err := command.ParseCall(2, &command.Call{
-		RecordKey: keyvalue.NewDeduplicationKey("", fmt.Append(nil, call.session)), Sequence: call.sequence, Keyspace: call.keyspace,
-	}, nil, [][][]byte{bytes.Fields(fmt.Appendf(nil, "INCR {calls}%d", call.session))})
+		RecordKey: keyvalue.NewDeduplicationKey("", fmt.Append(nil, call.session)), Sequence: call.sequence, Keyspace: call.keyspace, IsPipeline: call.repeatCount > 0,
+	}, nil, slices.Repeat([][][]byte{bytes.Fields(fmt.Appendf(nil, "INCR {calls}%d", call.session))}, 1+call.repeatCount))
 	s.requireNoError(err)
 	p, reply := s.getNode(id).process, new(string)
 	p.callEngine(localSource, func() { p.engine.Submit(request, func(encoded []byte, _ bool) { *reply = string(encoded) }) })
@@ -58,7 +62,45 @@ func (s *simulation) requireRecordCount(expected int64) {
 	}
 }
 
+// requireStreamedIncrements requires that the change stream after cursor has each value of the counter of session 0, up to total.
+func (s *simulation) requireStreamedIncrements(id topology.NodeID, cursor changestream.Progress, total int) {
+	follower, count, lastIndex := newChangeFollower(s.getNode(id).process, cursor), 0, cursor.Index
+	follower.StartRound(false)
+	for isRoundEnd := false; !isRoundEnd; {
+		frame, isEnd, err := follower.ReadFrame()
+		s.requireNoError(err)
+		for _, change := range frame.Changes {
+			if string(change.Key) != "{calls}0" {
+				continue
+			}
+			if count++; string(change.Value) != fmt.Sprint(count) || change.Index <= lastIndex {
+				s.failf("stream-gap", "node %d sends %+v, expected the value %d after index %d", id, change, count, lastIndex)
+			}
+			lastIndex = change.Index
+		}
+		isRoundEnd = isEnd
+	}
+	if count != total {
+		s.failf("stream-gap", "node %d sends %d increments, expected %d", id, count, total)
+	}
+}
+
 var deduplicationScenarios = []scenario{
+	{"pipeline-streams-each-write-through-failover", 3, 1, nil, func(s *simulation) {
+		s.requireCallReply(4, recordedCall{session: 1, sequence: 1}, formatCallReply(1))
+		s.runFor(time.Second)
+		heads, _ := s.getNode(4).process.changes.CopyHeads(nil)
+		cursor := changestream.Progress{RangeCursor: changestream.RangeCursor{Term: heads[0].Term, Index: heads[0].Index}}
+		first, second := recordedCall{sequence: 1, repeatCount: 2}, recordedCall{sequence: 2, repeatCount: 2}
+		s.startCall(4, first) // The two attempts can share a batch.
+		s.requireCallReply(4, first, "*3\r\n:1\r\n:2\r\n:3\r\n")
+		s.startCall(4, second)
+		s.runFor(s.drawDuration(0, 200*time.Millisecond))
+		s.crashNode(s.getNode(1))
+		s.requireCallReply(4, second, "*3\r\n:4\r\n:5\r\n:6\r\n")
+		s.runFor(time.Second)
+		s.requireStreamedIncrements(4, cursor, 6)
+	}},
 	{"record-survives-snapshot-restart-and-election", 3, 0, useSnapshots, func(s *simulation) {
 		call := recordedCall{sequence: 1}
 		s.isolateNode(2)

@@ -19,6 +19,8 @@ var mutations = []mutation{
 	{"leader-sites-without-standby", "cluster/topology/leader_sites.go", "|| slices.Contains(leaderSites, c.FindSite(node.Site).ReplacedSite)", ""},
 
 	{"record-ignored", "redis/command/evaluate.go", "reply != nil {\n\t\t\t\treturn Outcome{Reply: reply}", "false {\nreturn Outcome{Reply: reply}"},
+	{"pipeline-history-ignored", "changestream/server/follower.go", "if !f.IncludesDeadlines { // Such", "if false { // Such"},
+	{"pipeline-history-reserves-no-index", "engine/replica/leader_proposal.go", "position.Index += uint64(outcome.History.ReservedCount)", ""},
 	{"record-removed-early", "engine/replica/record_removal.go", ">= recordRetention;", ">= recordRetention/2;"},
 	{"record-removed-after-rewrite", "engine/replica/record_removal.go", "isRewritten[string(key)] = true", "_ = key"},
 	{"record-removal-ends-after-one-page", "engine/replica/record_removal.go", "&& position != 0 {", "&& false {"},
