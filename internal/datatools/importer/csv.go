@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"slices"
 	"strings"
@@ -45,6 +46,8 @@ type csvReader struct {
 	headerLineNumber int64
 	lines            *lineReader
 	fields           *csv.Reader
+	// titleError replaces io.EOF. It must not hide the error of a later header, whose title its flag would make a row.
+	titleError error
 }
 
 func (r *csvReader) setHeader(header *csvHeader, lineNumber int64) error {
@@ -69,6 +72,9 @@ func (r *csvReader) setHeader(header *csvHeader, lineNumber int64) error {
 func (r *csvReader) readItems() (items []item, err error) {
 	for startOffset := r.fields.InputOffset(); err == nil && r.fields.InputOffset()-startOffset < maxBatchSize && len(items) < maxBatchLength; {
 		items, err = r.appendRow(items)
+	}
+	if errors.Is(err, io.EOF) && r.titleError != nil {
+		return nil, r.titleError
 	}
 	return items, err
 }

@@ -16,12 +16,7 @@ import (
 	"github.com/leasekv/leasekv/internal/datatools/jsonlines"
 )
 
-// maxLabelCount bounds the lines above a header that have a label and a value, such as "Exported,May".
-const maxLabelCount = 8
-
 var (
-	// labelPattern matches a comment, a phrase with a space, or one word without digits.
-	labelPattern  = regexp.MustCompile(`^#|\pL \S|^\pL+:?$`)
 	columnNames   = []string{"key", "key_base64", "value", "value_base64", "expires_at"}
 	titleReplacer = strings.NewReplacer(" ", "_", "-", "_")
 	// roundedNumberPattern matches what a spreadsheet makes of a card number.
@@ -146,20 +141,15 @@ func (h *csvHeader) parseRow(fields []string) (record changestream.Record, err e
 	return record, err
 }
 
-// findRowAmongTitles returns the index of a line that has a key and a value, or -1. It allows for a few whose key is a label.
+// findRowAmongTitles returns the index of a line that would be a valid row below the header, or -1. No content tells it from a title.
 func (h *csvHeader) findRowAmongTitles(lines []string) int {
-	labelCount := 0
 	return slices.IndexFunc(lines, func(line string) bool {
 		fields, err := newFieldReader(strings.NewReader(line), h.delimiter, h.hasSpaceAfterDelimiter).Read()
 		if err != nil {
 			return false
 		}
-		record, err := h.parseRow(fields)
-		if err != nil || len(record.Value) == 0 {
-			return false
-		}
-		labelCount++
-		return labelCount > maxLabelCount || !labelPattern.Match(record.Key)
+		_, err = h.parseRow(fields)
+		return err == nil && !separatorLinePattern.MatchString(line)
 	})
 }
 

@@ -101,7 +101,7 @@ func (f fileFormat) openReader(text *bufio.Reader, options FileOptions) (itemRea
 		return nil, err
 	}
 	if index := f.header.findRowAmongTitles(f.titleLines); index >= 0 && options.ExtraHeaders != ReadAsHeader {
-		return nil, fmt.Errorf("line %d: %.64q is either a row or a title above the header in line %d; move the header to the first line, "+
+		reader.titleError = fmt.Errorf("line %d: %.64q is either a row or a title above the header in line %d; move the header to the first line, "+
 			"or pass --extra-headers header to ignore the lines above it", index+1, f.titleLines[index], f.headerLineNumber)
 	}
 	if f.headerLineNumber > 1 {
