@@ -12,4 +12,4 @@
 
 **Cost.** A scan that covers a keyspace with an ID from 16 on must restart if it moves between nodes of the two releases.
 
-**What remains.** About one in 30,000 other pairs of sets still collides. An exact tag needs 32 bits. Cursors must stay below 2^53, so that would leave 7 bits for the position within a range, and a page would have at least 1/128 of its keys.
+**What remained,** until [the cursor got the whole mask](scan-cursor-crc-collided.md). About one in 30,000 other pairs of sets still collides. An exact tag needs 32 bits. Cursors must stay below 2^53, so that would leave 7 bits for the position within a range, and a page would have at least 1/128 of its keys.

@@ -141,6 +141,9 @@ func (b *fakeBackend) indexKeys(position uint64, end topology.RangeID) map[uint6
 	for name, record := range b.records {
 		key := []byte(name)
 		rangeID := topology.HashSlot(key).GetRange(len(b.GetSlotMap().Primaries))
+		if cluster := b.GetCluster(); cluster.HasKeyspaceRules() {
+			rangeID = cluster.LocateKey(key)
+		}
 		keyPosition := uint64(rangeID)<<storage.ScanPositionBitCount | storage.GetScanPosition(key)
 		if record.Exists && keyPosition >= position && rangeID < end {
 			keys[keyPosition] = key

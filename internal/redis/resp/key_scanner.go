@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/residency"
@@ -64,26 +65,28 @@ func (c *connection) handleDatabaseSize([][]byte) error {
 }
 
 // selectScanScope returns the scope of a new iteration, or the one in which cursor was created.
-func (c *connection) selectScanScope(scopes *scopeSet, cursor, siteTag uint64) (scope, error) {
-	candidates := []scope{{intervals: scopes.site.intervals, tag: siteTag}}
+func (c *connection) selectScanScope(scopes *scopeSet, cursor uint64, keyspaces []topology.KeyspaceID) (scope, cursorFormat, error) {
 	if c.clientKind == ClusterClient {
-		candidates = []scope{scopes.whole, scopes.everOwned, scopes.configured} // A cursor may be from before a restart.
+		candidates := []scope{scopes.whole, scopes.everOwned, scopes.configured} // A cursor may be from before a restart.
 		if hasSeenAllMaps := c.server.options.HasSeenAllSlotMaps; cursor == 0 && hasSeenAllMaps != nil && hasSeenAllMaps() {
-			return scopes.everOwned, nil
+			candidates = candidates[1:]
 		}
-	}
-	for _, candidate := range candidates {
-		if cursor == 0 || cursor>>bucketBitCount == candidate.tag {
-			return candidate, nil
+		for _, candidate := range candidates {
+			if cursor == 0 || cursor>>bucketBitCount == candidate.tag {
+				return candidate, newTaggedCursorFormat(candidate.tag), nil
+			}
 		}
+		return scope{}, cursorFormat{}, command.ErrInvalidCursor + ": it is from another node, or the slot map has changed; restart the scan at every node"
 	}
-	if c.clientKind == ClusterClient {
-		return scope{}, command.ErrInvalidCursor + ": it is from another node, or the slot map has changed; restart the scan at every node"
+	format, err := cursorFormat{}, command.ErrInvalidCursor
+	if cluster := c.server.getKeyspaceCluster(); cluster != nil {
+		format = newSiteCursorFormat(keyspaces, cluster.RangeCount)
+		err += ": it may be from a site that serves other keyspaces, or for another MATCH; restart the scan"
 	}
-	if c.server.getKeyspaceCluster() != nil {
-		return scope{}, command.ErrInvalidCursor + ": it may be from a site that serves other keyspaces, or for another MATCH; restart the scan"
+	if _, isValid := format.decodeCursor(cursor); !isValid {
+		return scope{}, cursorFormat{}, err
 	}
-	return scope{}, command.ErrInvalidCursor
+	return scopes.site, format, nil
 }
 
 func (c *connection) handleScan(arguments [][]byte) error {
@@ -126,20 +129,21 @@ func (c *connection) appendScanPage(cursor uint64, limit int, pattern []byte, ty
 		return err
 	}
 	scopes := c.server.scopes.updateScopes(c.server.getTime())
-	selected, err := c.selectScanScope(scopes, cursor, computeSiteScanTag(keyspaces))
+	selected, format, err := c.selectScanScope(scopes, cursor, keyspaces)
 	if err != nil {
 		return err
 	}
 	selected.intervals = c.server.expandIntervals(selected.intervals, keyspaces)
 	return c.queryKeyScanner(func(ctx context.Context, keyScanner KeyScanner) error {
-		scanner := pageScanner{keyScanner: keyScanner, cluster: c.server.backend.GetCluster(), limit: limit}
+		scanner := pageScanner{keyScanner: keyScanner, cluster: c.server.backend.GetCluster(), format: format, limit: limit}
 		if c.user != nil && !c.user.HasAllKeys() {
 			scanner.isReadable = func(key []byte) bool { return c.user.IsAllowed(key, false) }
 			if !c.user.GetRole().HasKeys() {
 				selected = scope{}
 			}
 		}
-		nextCursor, err := scanner.scanPage(ctx, selected, cursor%(1<<bucketBitCount))
+		bucket, _ := format.decodeCursor(cursor)
+		nextCursor, err := scanner.scanPage(ctx, selected, bucket)
 		if err = cmp.Or(err, c.server.checkScannedKeyspaces(prefix, keyspaces)); err != nil {
 			return err
 		}

@@ -3,7 +3,6 @@ package resp
 import (
 	"cmp"
 	"errors"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -106,21 +105,4 @@ func (s *Server) expandIntervals(intervals []RangeInterval, keyspaces []topology
 		}
 	}
 	return expanded
-}
-
-// siteScanTagPolynomial is that of CRC-16/DNP, whose Hamming distance is 6.
-const siteScanTagPolynomial = 0x13d65
-
-// computeSiteScanTag returns the cursor tag of a standalone client. A site that scans other keyspaces refuses the cursor,
-// instead of omitting keys. It is zero for the global keyspace alone.
-// A tag has fewer bits than a set of keyspaces. Two sets have different tags if all IDs are below 16, or if they differ in at most 5 keyspaces.
-func computeSiteScanTag(keyspaces []topology.KeyspaceID) uint64 {
-	var mask uint64
-	for _, id := range keyspaces {
-		mask |= 1 << id
-	}
-	for mask>>cursorTagBitCount != 0 {
-		mask ^= siteScanTagPolynomial << (bits.Len64(mask) - 1 - cursorTagBitCount)
-	}
-	return (mask - 1) % (1 << cursorTagBitCount)
 }

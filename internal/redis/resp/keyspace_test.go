@@ -42,23 +42,3 @@ func TestEnumerationWaitsForConfirmedConfiguration(t *testing.T) {
 	site.slotMap.Store(confirmed)
 	client.runScript("DBSIZE => :0")
 }
-
-func TestSiteScanTagDistinguishesKeyspaces(t *testing.T) {
-	require.Zero(t, computeSiteScanTag([]topology.KeyspaceID{topology.GlobalKeyspace}))
-	require.EqualValues(t, 1<<15|1<<3, computeSiteScanTag([]topology.KeyspaceID{topology.GlobalKeyspace, 3, 15}), "the tag of release ef148fdb")
-	var setsByTag [1 << cursorTagBitCount][]topology.KeyspaceID
-	addSet := func(ids ...topology.KeyspaceID) {
-		tag := computeSiteScanTag(ids)
-		require.Nil(t, setsByTag[tag], "keyspaces %v have the same tag", ids)
-		setsByTag[tag] = ids
-	}
-	for first := range topology.KeyspaceID(topology.MaxKeyspaceCount + 1) {
-		addSet(first)
-		for second := topology.KeyspaceID(1); second < first; second++ {
-			addSet(topology.GlobalKeyspace, second, first)
-		}
-		if first != topology.GlobalKeyspace {
-			addSet(topology.GlobalKeyspace, first)
-		}
-	}
-}

@@ -8,20 +8,11 @@ import (
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
-// A cursor is tag[16 bits] bucket[37 bits], so a JavaScript number holds it exactly. A bucket is a Keyspace position
-// without its low bits: a range[14 bits] and a prefix of the key's hash. A page consists of whole buckets.
-const (
-	cursorTagBitCount = 16
-	bucketBitCount    = 53 - cursorTagBitCount
-	rangeBitCount     = 14
-	bucketShift       = rangeBitCount + storage.ScanPositionBitCount - bucketBitCount
-)
-
 const (
 	// minHiddenKeyCount is the number of keys outside the user's patterns that a block needs in order to end a page.
 	minHiddenKeyCount = 512
-	// hiddenKeyBatchSize is added to each request to the Keyspace for a user whose patterns hide keys.
-	hiddenKeyBatchSize = 256
+	// extraBatchSize is added to each request to the Keyspace if patterns hide keys, or if the positions of cursors are coarse.
+	extraBatchSize = 256
 )
 
 func getFirstBucket(rangeID topology.RangeID) uint64 {
@@ -40,13 +31,16 @@ func getBucket(key []byte, cluster *topology.Cluster) uint64 {
 type pageScanner struct {
 	keyScanner KeyScanner
 	cluster    *topology.Cluster
+	format     cursorFormat
 	limit      int
 	// isReadable is nil for a user who may read every key.
 	isReadable func(key []byte) bool
 
 	startBucket, endBucket uint64
-	keys                   [][]byte
-	hiddenBuckets          []uint64
+	// alignment is a power of two that divides startBucket and endBucket.
+	alignment     uint64
+	keys          [][]byte
+	hiddenBuckets []uint64
 }
 
 // scanPage fills keys from bucket on, and returns the next cursor.
@@ -56,10 +50,11 @@ func (p *pageScanner) scanPage(ctx context.Context, selected scope, bucket uint6
 		return 0, nil
 	}
 	p.startBucket, p.endBucket = max(bucket, getFirstBucket(intervals[0].Start)), getFirstBucket(intervals[0].End)
+	p.alignment = p.format.getAlignment(p.startBucket)
 	for position := p.startBucket << bucketShift; position>>bucketShift < p.endBucket; {
 		batchSize := max(p.limit-len(p.keys), 1)
-		if p.isReadable != nil {
-			batchSize += hiddenKeyBatchSize
+		if p.isReadable != nil || p.alignment > 1 {
+			batchSize += extraBatchSize
 		}
 		var batch [][]byte
 		batch, position, err = p.keyScanner.ScanKeys(ctx, position, intervals[0].End, batchSize)
@@ -71,13 +66,18 @@ func (p *pageScanner) scanPage(ctx context.Context, selected scope, bucket uint6
 		}
 		if len(batch) == 0 { // The batch has ended among expired keys.
 			blockSize := uint64(1) << bits.Len64(position>>bucketShift-p.startBucket)
-			p.endBucket = min(p.endBucket, (position>>bucketShift)&^(blockSize-1)+blockSize)
+			p.endPageAt((position>>bucketShift)&^(blockSize-1) + blockSize)
 		}
 	}
-	if len(selected.listIntervalsFrom(p.endBucket)) == 0 {
+	if intervals = selected.listIntervalsFrom(p.endBucket); len(intervals) == 0 {
 		return 0, nil
 	}
-	return selected.tag<<bucketBitCount | p.endBucket, nil
+	return p.format.encodeCursor(max(p.endBucket, getFirstBucket(intervals[0].Start))), nil
+}
+
+// endPageAt ends the page at the first bucket from endBucket on that a cursor can name, unless it ends earlier.
+func (p *pageScanner) endPageAt(endBucket uint64) {
+	p.endBucket = min(p.endBucket, (endBucket+p.alignment-1)&^(p.alignment-1))
 }
 
 // addKey takes keys in the order of their buckets.
@@ -87,14 +87,14 @@ func (p *pageScanner) addKey(key []byte) {
 	case p.isReadable == nil || p.isReadable(key):
 		p.keys = append(p.keys, key)
 		if len(p.keys) >= p.limit {
-			p.endBucket = bucket + 1
+			p.endPageAt(bucket + 1)
 		}
 	default:
 		p.hiddenBuckets = append(p.hiddenBuckets, bucket)
 		if firstIndex := len(p.hiddenBuckets) - minHiddenKeyCount; firstIndex >= 0 {
 			blockSize := uint64(1) << bits.Len64(p.hiddenBuckets[firstIndex]^bucket)
 			if blockStart := bucket &^ (blockSize - 1); blockStart >= p.startBucket {
-				p.endBucket = min(p.endBucket, blockStart+blockSize)
+				p.endPageAt(blockStart + blockSize)
 			}
 		}
 	}

@@ -48,7 +48,7 @@ type RangeInterval = slotmap.RangeInterval
 type scope struct {
 	// intervals is in ascending order. The ranges of an interval have one primary.
 	intervals []RangeInterval
-	// tag is a part of every cursor of the scope. It is zero only for standalone clients; see computeSiteScanTag.
+	// tag is a part of every cursor of the scope. It is zero for standalone clients; see newSiteCursorFormat.
 	tag uint64
 }
 
