@@ -179,7 +179,9 @@ func (h *scriptHost) runRead(o *operation) error {
 	}
 	for _, keyIndex := range o.keyIndexes {
 		record := &h.states[keyIndex].Record
-		records, size = append(records, *record), size+o.spec.estimateReplySize(o.arguments, record, maxSize)
+		if records = append(records, *record); o.spec.checkEncoding(record) == nil { // An error reply has no data.
+			size += o.spec.estimateReplySize(o.arguments, record, maxSize)
+		}
 	}
 	defer clear(records)
 	if len(records) <= MaxKeyCount {

@@ -180,3 +180,9 @@ func TestScriptIsChargedForEachFieldOfWholeHash(t *testing.T) {
 		require.GreaterOrEqual(t, outcome.RunStepCount, minStepsPerField*fieldCount, call)
 	}
 }
+
+func TestScriptReadOfWrongTypeIgnoresSizeOfValue(t *testing.T) {
+	store := testStore{"a": {Value: make([]byte, MaxValueSize), Exists: true}}
+	request := parseLine(t, "EVAL_RO return(redis.call('HMGET',KEYS[1],1,2,3,4,5,6,7,8)) 1 a")
+	require.Contains(t, store.execute(t, request, testTime), "WRONGTYPE")
+}
