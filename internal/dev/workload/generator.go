@@ -32,8 +32,9 @@ type generator struct {
 	probedSites []*siteClient // By site index, for the freeze probe of a part.
 	routedSites []*routedSite // By site index. Nil for a site whose requests go directly to its nodes, or to a proxy.
 	// startTime is when the measurement starts, and is set before any measured request is sent.
-	startTime  time.Duration
-	pacerCount int
+	startTime   time.Duration
+	pacerCount  int
+	taskRunners []taskRunner
 
 	// These describe a share. shareNode is nil unless it is that of a node.
 	processIndex   int
@@ -145,7 +146,7 @@ func (g *generator) connectSites() (err error) {
 		return err
 	}
 	rate := g.traffic.getPurchaseReadRate() + g.traffic.getTotalWriteRate()*max(g.options.Overload.WriteFactor, 1)
-	return g.startPollers(rate * g.getSiteShare() * g.getOwnedSlotShare())
+	return g.startTaskRunners(rate * g.getSiteShare() * g.getOwnedSlotShare())
 }
 
 // openConnections sizes the pools of each node for the requests that wait during a fault of another site.

@@ -53,10 +53,10 @@ func (g *generator) startControl(ctx context.Context, group *errgroup.Group) {
 	})
 }
 
-// startArrivals divides process among the pollers.
+// startArrivals divides process among the taskRunners.
 func (g *generator) startArrivals(ctx context.Context, group *errgroup.Group, process arrivals) {
-	process.rate *= g.getSiteShare() / float64(len(g.pollers))
-	for _, poller := range g.pollers {
+	process.rate *= g.getSiteShare() / float64(len(g.taskRunners))
+	for _, runner := range g.taskRunners {
 		g.pacerCount++
 		p := &pacer{
 			generator: g, arrivals: process, next: request{scheduledTime: process.start},
@@ -64,7 +64,7 @@ func (g *generator) startArrivals(ctx context.Context, group *errgroup.Group, pr
 		}
 		p.drawNext()
 		ended := make(chan struct{})
-		poller.addTask(func() time.Duration {
+		runner.addTask(func() time.Duration {
 			p.sendDue()
 			if ctx.Err() != nil || p.next.scheduledTime == never {
 				close(ended)
@@ -75,7 +75,7 @@ func (g *generator) startArrivals(ctx context.Context, group *errgroup.Group, pr
 		group.Go(func() error {
 			select {
 			case <-ended:
-			case <-poller.stopped:
+			case <-runner.getStopped():
 			}
 			return context.Cause(ctx)
 		})

@@ -30,23 +30,36 @@ const never time.Duration = math.MaxInt64
 // timedTask does a small amount of the work that is due, without blocking, and returns its next deadline.
 type timedTask func() (deadline time.Duration)
 
+// taskRunner runs timed tasks on one goroutine.
+type taskRunner interface {
+	// addTask calls task soon, and again no later than each deadline that it returns.
+	addTask(task timedTask)
+	getStopped() <-chan struct{}
+}
+
+// taskList belongs to the goroutine of a taskRunner.
+type taskList struct {
+	getTime  func() time.Duration
+	tasks    []timedTask
+	deadline time.Duration
+}
+
 // poller handles the events of many sockets, and timed tasks, on one goroutine. Sending and receiving on one thread
 // saves a context switch whenever the two are close in time.
 type poller struct {
 	queue    eventQueue
-	getTime  func() time.Duration
 	mutex    sync.Mutex
 	handlers map[int]func(isHangUp bool) // By descriptor. Nil once the poller has stopped.
 	newTasks []timedTask
 	stopped  chan struct{}
 
 	// These belong to the poller's goroutine.
-	tasks                   []timedTask
-	deadline, timerDeadline time.Duration
+	taskList
+	timerDeadline time.Duration
 }
 
 func newPoller(getTime func() time.Duration) (*poller, error) {
-	p := &poller{getTime: getTime, stopped: make(chan struct{}), handlers: map[int]func(bool){}, deadline: never, timerDeadline: math.MinInt64}
+	p := &poller{taskList: taskList{getTime: getTime, deadline: never}, stopped: make(chan struct{}), handlers: map[int]func(bool){}, timerDeadline: math.MinInt64}
 	if err := p.queue.open(); err != nil {
 		return nil, fmt.Errorf("create event queue: %w", err)
 	}
@@ -65,7 +78,8 @@ func (p *poller) add(descriptor int, handle func(isHangUp bool)) error {
 	return p.queue.add(descriptor)
 }
 
-// addTask calls task soon, and again no later than each deadline that it returns.
+func (p *poller) getStopped() <-chan struct{} { return p.stopped }
+
 func (p *poller) addTask(task timedTask) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -113,14 +127,14 @@ func (p *poller) prepareWait() (mayBlock bool) {
 	return true
 }
 
-func (p *poller) runDueTasks() {
-	if p.deadline > p.getTime() {
+func (l *taskList) runDueTasks() {
+	if l.deadline > l.getTime() {
 		return
 	}
-	p.deadline = never
-	p.tasks = slices.DeleteFunc(p.tasks, func(task timedTask) bool {
+	l.deadline = never
+	l.tasks = slices.DeleteFunc(l.tasks, func(task timedTask) bool {
 		deadline := task()
-		p.deadline = min(p.deadline, deadline)
+		l.deadline = min(l.deadline, deadline)
 		return deadline == never
 	})
 }
