@@ -13,6 +13,12 @@ import (
 // maxThreadRate keeps a poller about half busy. More pollers would each sleep more often, which costs more than a request.
 const maxThreadRate = 10_000
 
+// A pacer that is minBurstLateness behind starts up to maxBurstSize routed requests together.
+const (
+	minBurstLateness = 500 * time.Microsecond
+	maxBurstSize     = 128
+)
+
 func getThreadCount(rate float64) int {
 	return min(int(math.Ceil(rate/maxThreadRate)), max(runtime.NumCPU()/2, 1))
 }
@@ -59,7 +65,7 @@ func (g *generator) startArrivals(ctx context.Context, group *errgroup.Group, pr
 	for _, runner := range g.taskRunners {
 		g.pacerCount++
 		p := &pacer{
-			generator: g, arrivals: process, next: request{scheduledTime: process.start},
+			generator: g, arrivals: process, burst: readBurst{}, next: request{scheduledTime: process.start},
 			random: rand.New(rand.NewPCG(g.options.Seed, hashPair(uint64(g.processIndex), uint64(g.pacerCount)))),
 		}
 		p.drawNext()
@@ -89,11 +95,22 @@ type pacer struct {
 	random    *rand.Rand
 	next      request // After the end of the process, its scheduledTime is the constant never.
 	standby   []request
+	burst     readBurst
 }
 
-// sendDue sends at most one scheduled request, so that a backlog does not delay the reading of replies.
+// sendDue sends one scheduled request, or a burst of routed ones, so that a backlog does not delay the reading of replies.
 func (p *pacer) sendDue() {
-	if g := p.generator; p.next.scheduledTime <= g.getTime() {
+	g := p.generator
+	now := g.getTime()
+	requestLimit := 1
+	if g.options.IsRouted && now-p.next.scheduledTime >= minBurstLateness {
+		requestLimit = maxBurstSize
+		defer p.burst.startReads()
+	}
+	for count := 0; count < requestLimit && p.next.scheduledTime <= now; count++ {
+		if requestLimit > 1 {
+			p.next.burst = p.burst
+		}
 		g.sendRequest(p.next, nil)
 		p.standby = g.resolveStandby(p.standby)
 		p.drawNext()

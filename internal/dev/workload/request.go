@@ -44,6 +44,7 @@ type request struct {
 	remoteSite    *siteClient // For a site whose load another process generates.
 	key           keyID       // For a check, the first key of the card.
 	batch         *[]keyID    // The keys of a massFreezeCommand, which share the slot of key.
+	burst         readBurst   // If not nil, it takes a routed read.
 	value         uint64
 	expected      uint64
 	scheduledTime time.Duration

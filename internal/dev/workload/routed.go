@@ -65,7 +65,11 @@ func (s *routedSite) sendRequest(r request, expectedValue []byte) {
 		read := s.reads.Get().(*routedRead)
 		read.request, read.Commands = r, g.appendCommand(read.Commands[:0], r, nil, false)
 		read.Slot, read.Deadline = slot, g.origin.Add(r.sentTime+g.options.RequestTimeout)
-		s.reader.StartRead(&read.Read)
+		if r.burst != nil {
+			r.burst.addRead(s.reader, &read.Read)
+		} else {
+			s.reader.StartRead(&read.Read)
+		}
 		return
 	}
 	write := &routedWrite{generator: g, request: r, payload: payloadPool.Get().(*[]byte)}
@@ -86,6 +90,22 @@ func (g *generator) appendOnceArguments(buffer []byte, r request) []byte {
 
 const onceArgumentCount = 3
 
+// readBurst collects the routed reads that are due together.
+type readBurst map[*routing.Reader][]*routing.Read
+
+func (b readBurst) addRead(reader *routing.Reader, read *routing.Read) {
+	b[reader] = append(b[reader], read)
+}
+
+func (b readBurst) startReads() {
+	for reader, reads := range b {
+		if len(reads) > 0 {
+			reader.StartReads(reads)
+			b[reader] = reads[:0]
+		}
+	}
+}
+
 type routedRead struct {
 	routing.Read
 	request  request
@@ -93,7 +113,7 @@ type routedRead struct {
 }
 
 func (s *routedSite) newRead() *routedRead {
-	read := &routedRead{Read: routing.Read{Identity: s.identity, CommandCount: 1}}
+	read := &routedRead{Read: routing.Read{Identity: s.identity, CommandCount: 1, BorrowsReplies: true}}
 	read.HandleResult = func(reply []byte, err error) {
 		if err == nil {
 			err = read.response.Decode(reply)

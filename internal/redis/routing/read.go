@@ -30,6 +30,8 @@ type Read struct {
 	Deadline time.Time
 	// HandleResult gets the concatenated replies, none of which is a transient refusal, or an error that wraps ErrRefused.
 	HandleResult func(replies []byte, err error)
+	// BorrowsReplies saves a copy, if HandleResult does not use replies after it returns.
+	BorrowsReplies bool
 	// Relay, if not nil, replaces HandleResult.
 	Relay Relay
 	// Group, if not zero, identifies reads whose results are used in the order of their starts. They share a link.
@@ -58,6 +60,9 @@ type readState struct {
 	// partialLinks may hold the first replies of an attempt.
 	partialLinks []*readLink
 	err          error
+	// batchLink has the last attempt that follows a different read of a batch. It is nil after a failure at its node.
+	batchLink    *readLink
+	needsOwnLink bool
 }
 
 // readAttempt is a Read at one node.
@@ -66,6 +71,7 @@ type readAttempt struct {
 	sequence uint64
 	// These outlive the Read, because the link must still receive the replies.
 	commandCount, size int
+	hash               uint64
 	isSlow             bool
 	queuedAt, sentAt   instant
 	// refundUntil is the time up to which a reply refunds the attempt's charge to the hedgeBudget, or zero.
@@ -86,6 +92,7 @@ func (r *Reader) advanceRead(read *Read, now instant) {
 		read.checkAt = deadline
 	case read.pendingCount > 0:
 		read.checkAt = now + r.hedgeRead(read, now)
+		read.leaveBlockedBatch(now)
 	case read.Relay != nil && read.lastFailure != nil && now < read.retryAt:
 		r.failRead(read, read.lastFailure)
 		return
@@ -170,9 +177,13 @@ func (r *Reader) sendAttempt(read *Read, target *Node, now, refundUntil instant)
 	if read.pendingCount++; target == read.failedNode {
 		read.failedNode = nil
 	}
-	r.getPool(poolKey{read.Identity, target}).addAttempt(readAttempt{
-		read: read, sequence: read.sequence, commandCount: read.CommandCount, size: len(read.Commands), isSlow: read.IsSlow, refundUntil: refundUntil,
-	}, now)
+	r.getPool(poolKey{read.Identity, target}).addAttempt(read.newAttempt(refundUntil), now)
+}
+
+func (read *Read) newAttempt(refundUntil instant) readAttempt {
+	return readAttempt{
+		read: read, sequence: read.sequence, hash: read.hash, commandCount: read.CommandCount, size: len(read.Commands), isSlow: read.IsSlow, refundUntil: refundUntil,
+	}
 }
 
 // finishAttempt takes the replies of an attempt. refusal is the first of them that another node may not repeat, or nil.
@@ -208,6 +219,9 @@ func (r *Reader) failAttempt(a readAttempt, source *Node, cause error, now insta
 		read.lastFailure = nil
 		r.failRead(read, cause)
 	default:
+		if read.batchLink != nil && read.batchLink.pool.node == source {
+			read.batchLink = nil
+		}
 		if read.failedNode, read.lastFailure, read.pendingCount = source, selectFailure(read.lastFailure, cause), read.pendingCount-1; read.pendingCount == 0 {
 			r.advanceRead(read, now)
 		}
@@ -235,10 +249,13 @@ func (read *Read) deliverResult(prepareToBlock func()) {
 		return
 	}
 	var replies []byte
-	if len(read.replies) == 1 {
-		replies = protocol.RetainReply(read.replies[0])
-	} else {
+	switch {
+	case len(read.replies) != 1:
 		replies = slices.Concat(read.replies...)
+	case read.BorrowsReplies:
+		replies = read.replies[0]
+	default:
+		replies = protocol.RetainReply(read.replies[0])
 	}
 	clear(read.replies)
 	read.HandleResult(replies, read.err)

@@ -27,7 +27,8 @@ type readLink struct {
 	// The mutex of the Reader guards these fields.
 	attempts       []readAttempt
 	unansweredSize int
-	hash           uint64
+	// hashes has the keys under which the pool has listed the link since it was last idle. A batch has several.
+	hashes []uint64
 	// progressAt is the time of the last reply, or of the last attempt that found the link idle.
 	progressAt instant
 	// These describe the replies to attempts[0] so far.
@@ -43,9 +44,14 @@ type readLink struct {
 	mayBlock   bool
 }
 
+func (l *readLink) hasBatch() bool { return len(l.hashes) > 1 }
+
 func (l *readLink) sendAttempt(a readAttempt, now instant) {
 	if a.sentAt = now; len(l.attempts) == 0 {
 		l.progressAt = now
+	}
+	if l.hasBatch() {
+		a.read.batchLink = l
 	}
 	l.attempts, l.unansweredSize = append(l.attempts, a), l.unansweredSize+a.size
 	l.outputMutex.Lock()

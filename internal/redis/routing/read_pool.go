@@ -29,7 +29,7 @@ const (
 
 // readPool has the links of one identity to one node. A connection's replies come in order, so an attempt gets a link of
 // its own: a read that waits for a write of its key then delays no other. Equal reads share a link, since they wait
-// for the same writes, so a busy key cannot use up the links. So do the reads of a Group.
+// for the same writes, so a busy key cannot use up the links. So do the reads of a Group, and those of a backlog.
 type readPool struct {
 	poolKey
 	reader    *Reader
@@ -59,37 +59,62 @@ func (p *readPool) isExhausted() bool {
 }
 
 func (p *readPool) addAttempt(a readAttempt, now instant) {
-	if p.lastUsedAt, a.queuedAt = now, now; !p.assignLink(a, now) {
+	p.lastUsedAt, a.queuedAt = now, now
+	if p.reader.isStartingBurst && a.read.mayJoinBatch() {
+		if p.waitingAttempts = append(p.waitingAttempts, a); !slices.Contains(p.reader.burstPools, p) {
+			p.reader.burstPools = append(p.reader.burstPools, p)
+		}
+		return
+	}
+	if p.assignLink(a, now) == nil {
 		p.waitingAttempts = append(p.waitingAttempts, a)
 	}
 	p.dialIfNeeded(now)
 }
 
-func (p *readPool) assignLink(a readAttempt, now instant) (isSent bool) {
-	l := p.linksByHash[a.read.hash]
-	if l == nil || len(l.attempts) >= maxLinkDepth {
+// assignLink returns the link on which it has sent a, or nil.
+func (p *readPool) assignLink(a readAttempt, now instant) *readLink {
+	l := p.linksByHash[a.hash]
+	if l == nil || len(l.attempts) >= maxLinkDepth || l.hasBatch() && !a.read.mayJoinBatch() {
 		if len(p.idleLinks) == 0 {
-			return false
+			return nil
 		}
 		l, p.idleLinks = p.idleLinks[len(p.idleLinks)-1], p.idleLinks[:len(p.idleLinks)-1]
-		l.hash, p.linksByHash[a.read.hash] = a.read.hash, l
+		p.listLink(l, a.hash)
 	}
 	l.sendAttempt(a, now)
-	return true
+	return l
+}
+
+// sendWaitingAttempts stops at the first attempt that finds no link.
+func (p *readPool) sendWaitingAttempts(now instant) {
+	for len(p.waitingAttempts) > 0 {
+		if a := p.waitingAttempts[0]; !a.isNeeded() {
+			p.popWaitingAttempt()
+		} else if l := p.assignLink(a, now); l == nil {
+			return
+		} else if p.popWaitingAttempt(); len(l.attempts) == 1 {
+			p.completeBatch(l, now)
+		}
+	}
+}
+
+func (p *readPool) popWaitingAttempt() {
+	p.waitingAttempts[0], p.waitingAttempts = readAttempt{}, p.waitingAttempts[1:]
 }
 
 // releaseLink takes a link without attempts.
 func (p *readPool) releaseLink(l *readLink, now instant) {
 	p.unlistLink(l)
 	p.idleLinks = append(p.idleLinks, l)
-	for isAtLimit := len(p.links) >= maxReadLinkCount || now < p.redialAt; len(p.waitingAttempts) > 0; {
-		if a := p.waitingAttempts[0]; a.isNeeded() && !p.assignLink(a, now) {
-			if !isAtLimit && !p.isOverdue(a, now) || len(l.attempts) >= maxLinkDepth {
-				return
-			}
-			l.sendAttempt(a, now)
+	isAtLimit := len(p.links) >= maxReadLinkCount || now < p.redialAt
+	for p.sendWaitingAttempts(now); len(p.waitingAttempts) > 0; p.sendWaitingAttempts(now) {
+		a := p.waitingAttempts[0]
+		if !isAtLimit && !p.isOverdue(a, now) || len(l.attempts) >= maxLinkDepth {
+			return
 		}
-		p.waitingAttempts[0], p.waitingAttempts = readAttempt{}, p.waitingAttempts[1:]
+		l.sendAttempt(a, now)
+		p.popWaitingAttempt()
 	}
 }
 
@@ -99,10 +124,17 @@ func (p *readPool) isOverdue(a readAttempt, now instant) bool {
 	return min(p.handshakeDuration, now-a.queuedAt) >= p.reader.router.options.FallbackDelay
 }
 
+func (p *readPool) listLink(l *readLink, hash uint64) {
+	l.hashes, p.linksByHash[hash] = append(l.hashes, hash), l
+}
+
 func (p *readPool) unlistLink(l *readLink) {
-	if p.linksByHash[l.hash] == l {
-		delete(p.linksByHash, l.hash)
+	for _, hash := range l.hashes {
+		if p.linksByHash[hash] == l {
+			delete(p.linksByHash, hash)
+		}
 	}
+	l.hashes = l.hashes[:0]
 }
 
 func (p *readPool) dialIfNeeded(now instant) {

@@ -73,7 +73,7 @@ func TestWaitingReadsDelayNoOtherReadAtLinkLimit(t *testing.T) {
 		pool.links[new(readLink)] = struct{}{}
 	}
 	for hash := range uint64(2) {
-		pool.waitingAttempts = append(pool.waitingAttempts, readAttempt{read: &Read{readState: readState{isActive: true, hash: hash}}})
+		pool.waitingAttempts = append(pool.waitingAttempts, readAttempt{hash: hash, read: &Read{readState: readState{isActive: true, hash: hash}}})
 	}
 	pool.releaseLink(free, readClock())
 	require.NotEmpty(t, free.attempts)

@@ -31,6 +31,9 @@ type Reader struct {
 	statistics ReadStatistics
 	reads      readHeap // The unfinished ones.
 	timerDueAt instant  // Zero while the timer is not set.
+	// While isStartingBurst is set, attempts that may join a batch only enter the queues of burstPools.
+	isStartingBurst bool
+	burstPools      []*readPool
 	// releaseMutex writes the output of unflushedLinks, and calls the handlers of finishedReads.
 	unflushedLinks []*readLink
 	finishedReads  []*Read
@@ -85,6 +88,7 @@ func (r *Reader) StartReads(reads []*Read) {
 	now := readClock()
 	r.mutex.Lock()
 	defer r.releaseMutex()
+	r.isStartingBurst = len(reads) >= readBatchSize
 	for _, read := range reads {
 		read.readState = readState{
 			sequence: read.sequence + 1, isActive: true, hash: read.Group, startedAt: now, triedNodes: read.triedNodes[:0], replies: read.replies[:0],
@@ -100,6 +104,12 @@ func (r *Reader) StartReads(reads []*Read) {
 		r.budget.recordRead()
 		r.advanceRead(read, now)
 	}
+	for _, p := range r.burstPools {
+		p.sendWaitingAttempts(now)
+		p.dialIfNeeded(now)
+	}
+	clear(r.burstPools)
+	r.isStartingBurst, r.burstPools = false, r.burstPools[:0]
 }
 
 // CancelRead makes read fail with cause, unless it has finished.

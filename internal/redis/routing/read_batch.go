@@ -1,0 +1,49 @@
+package routing
+
+import "time"
+
+// A backlog of reads follows each stall of the client or a node. Most of a read's cost on both sides is in system calls and
+// wake-ups, so a backlog is sent in batches of different reads that share a link (journal/client-cost.md).
+const (
+	// readBatchSize is the number of waiting attempts from which a pool sends them as a batch, and the size of a batch.
+	readBatchSize = 16
+	// maxBatchSilence exceeds the wait of a read for a node's clock. A longer wait is for a write or a disk.
+	maxBatchSilence = 10 * time.Millisecond
+)
+
+// mayJoinBatch is false for a Relay, whose reservations and blocking deliveries would affect the reads of other clients.
+func (read *Read) mayJoinBatch() bool {
+	return !read.needsOwnLink && !read.IsSlow && read.Relay == nil && read.Group == 0
+}
+
+// completeBatch takes a link with one attempt, and adds the first waiting attempts if there is a backlog.
+func (p *readPool) completeBatch(l *readLink, now instant) {
+	if len(p.waitingAttempts) < readBatchSize-1 || !l.attempts[0].read.mayJoinBatch() {
+		return
+	}
+	for ; len(p.waitingAttempts) > 0 && len(l.attempts) < readBatchSize; p.popWaitingAttempt() {
+		a := p.waitingAttempts[0]
+		if !a.isNeeded() {
+			continue
+		} else if !a.read.mayJoinBatch() {
+			return
+		}
+		if p.linksByHash[a.read.hash] != l {
+			p.listLink(l, a.read.hash)
+		}
+		l.sendAttempt(a, now)
+	}
+}
+
+// leaveBlockedBatch repeats the attempt at batchLink on a link of its own, if a different read may be blocking it.
+func (read *Read) leaveBlockedBatch(now instant) {
+	l := read.batchLink
+	if l == nil || len(l.attempts) == 0 || now-l.progressAt < maxBatchSilence+2*l.pool.node.site.getRoundTrip() {
+		return
+	}
+	if l.attempts[0].hash != read.hash && l.pool.reader.router.CheckTarget(read.Slot, l.pool.node, read.getKeyspaceVersion()) == nil {
+		read.batchLink, read.needsOwnLink = nil, true
+		read.pendingCount++
+		l.pool.addAttempt(read.newAttempt(0), now)
+	}
+}
