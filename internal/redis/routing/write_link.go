@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/timer"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
@@ -31,7 +32,12 @@ type writeLink struct {
 	nodeDeadline int64
 	// progressAt is the time of the last reply, or of the last attempt that found inFlight empty.
 	progressAt instant
-	isReserved bool
+	// batchDueAt is when queue is to be sent, or zero if it is no batch.
+	batchDueAt, lastBatchDueAt instant
+	replyLatency               time.Duration // Of the last attempt, or zero before the first reply.
+	burstStartedAt             instant
+	burstCount                 int // Of the attempts since burstStartedAt.
+	isReserved                 bool
 	// awaitsDialSlot is set while a link for reservations may still be replaced by an idle one.
 	awaitsDialSlot bool
 	failure        error
@@ -102,12 +108,16 @@ func (l *writeLink) recordClock(reply *protocol.Reply, sentAt instant) error {
 func (l *writeLink) sendAttempts(c *connection) {
 	var buffer []byte
 	for l.ctx.Err() == nil {
-		if !l.canSendAttempt() {
+		delay, canSend := l.getSendDelay()
+		if !canSend {
 			select {
 			case <-l.ctx.Done():
 			case <-l.wakeup:
 			}
 			continue
+		}
+		if delay >= minBatchInterval {
+			timer.Sleep(delay)
 		}
 		if l.writer.options.AttemptLimiter.Wait(l.ctx) != nil {
 			return
@@ -122,13 +132,13 @@ func (l *writeLink) sendAttempts(c *connection) {
 	}
 }
 
-// canSendAttempt is false while a bulk write has used a quarter of its lifetime. The node has then stopped reading, and
+// getSendDelay clears canSend while a bulk write has used a quarter of its lifetime. The node has then stopped reading, and
 // further attempts would expire in the socket's buffers.
-func (l *writeLink) canSendAttempt() bool {
+func (l *writeLink) getSendDelay() (delay time.Duration, canSend bool) {
 	l.writer.mutex.Lock()
 	defer l.writer.mutex.Unlock()
 	isThrottled := l.identity.IsLowPriority && len(l.inFlight) > 0 && readClock()-l.inFlight[0].sentAt > l.writer.options.AttemptLifetime/4
-	return !isThrottled && len(l.queue)+len(l.sorted) > 0
+	return l.batchDueAt - readClock(), !isThrottled && len(l.queue)+len(l.sorted) > 0
 }
 
 // encodeAttempts puts the next attempts in flight, of which the limiter has allowed the first. They go in slot order, so
@@ -183,7 +193,8 @@ func (l *writeLink) receiveReply(c *connection) error {
 		return l.failure
 	}
 	popAttempt(&l.inFlight)
-	if l.progressAt = readClock(); len(l.queue)+len(l.sorted) > 0 {
+	l.progressAt = readClock()
+	if l.replyLatency = l.progressAt - a.sentAt; len(l.queue)+len(l.sorted) > 0 {
 		l.wakeSender()
 	}
 	if a.isAwaited() {

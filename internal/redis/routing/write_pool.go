@@ -54,7 +54,10 @@ func (w *Writer) queueAttempt(write *Write, now instant) {
 	if next := w.router.selectNode(write.Slot, write.triedNodes); next == nil || next.isDownFor(write.Slot) && !l.node.isDownFor(write.Slot) {
 		write.postponeRetry(now) // An immediate attempt at another node would fail too.
 	}
-	l.queue = append(l.queue, write.attempt)
+	l.countAttempt(now)
+	if l.queue = append(l.queue, write.attempt); len(l.queue) == 1 {
+		w.scheduleBatch(l, now)
+	}
 	l.wakeSender()
 }
 
@@ -90,7 +93,7 @@ func (w *Writer) selectLinkOfAnySite(write *Write) (selected *writeLink) {
 	return selected
 }
 
-// getLink returns the least busy link to target. It opens another if none is idle.
+// getLink returns the link to target that collects a batch, or else the least busy one. It opens another if none is idle.
 func (w *Writer) getLink(write *Write, target *Node) (selected *writeLink) {
 	key := writeLinkKey{poolKey{write.Identity, target}, write.Slot.GetKeyspace(), ordinaryLink}
 	if write.Reservation != nil {
@@ -101,12 +104,8 @@ func (w *Writer) getLink(write *Write, target *Node) (selected *writeLink) {
 		key.purpose = urgentLink
 	}
 	shared := w.links[key]
-	for _, l := range shared {
-		if selected == nil || l.getLoad() < selected.getLoad() {
-			selected = l
-		}
-	}
-	switch isBusy := selected == nil || selected.getLoad() > 0; {
+	selected, isCollectingBatch := selectSharedLink(shared, readClock())
+	switch isBusy := selected == nil || selected.getLoad() > 0 && !isCollectingBatch; {
 	case write.Identity.IsLowPriority && len(shared) >= bulkLinkCount:
 		selected = shared[int(write.Slot)/slotsPerGroup%bulkLinkCount]
 	case isBusy && len(shared) < maxWriteLinkCount:
