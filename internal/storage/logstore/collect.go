@@ -283,6 +283,7 @@ func (s *Store) applyMoves(moves []move) error {
 	buffer, err := s.prepareAppend()
 	var header record.UpdateHeader
 	buffer = header.AppendTo(buffer)
+	batch := s.getEmptyBatch()
 	for moveIndex := range moves {
 		if moveIndex%PrefetchKeyCount == 0 {
 			s.prefetchEntries(len(moves)-moveIndex, func(distance int) indexKey { return moves[moveIndex+distance].indexKey })
@@ -299,12 +300,14 @@ func (s *Store) applyMoves(moves []move) error {
 		s.segmentLiveBytes.addBytes(pending.source.GetSegmentIndex(), -int64(pending.source.GetSize()))
 		s.segmentLiveBytes.addBytes(pending.target.GetSegmentIndex(), int64(pending.source.GetSize()))
 		buffer = index.AppendMove(buffer, pending.rangeID, found)
+		batch.entries = append(batch.entries, rangeEntry{pending.rangeID, *found})
 		header.WriteCount++
 		s.changeCount++
 	}
 	if s.writeBuffer = buffer; err == nil {
 		header.AppendTo(buffer[:0])
-		_, err = s.appendRecords(buffer)
+		batch.headers = append(batch.headers, header)
+		_, err = s.appendBatchRecords(&batch, buffer)
 	}
 	return s.recordFailure("collect garbage", err) // Before the next Apply, since the log may end in a partial record.
 }

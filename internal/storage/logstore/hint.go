@@ -90,25 +90,34 @@ func (s *Store) buildHint(sealed *segment) (record.Record, error) {
 		return nil, err
 	}
 	hint := record.AppendIntegers(record.BeginRecord(make([]byte, 0, min(sealed.size/16, s.getMaxHintBytes())), record.HintKind, 0), uint64(sample.size), sample.digest)
+	if summarized := s.appendSummaryContent(hint, sealed, int(s.getMaxHintBytes())); summarized != nil {
+		record.FinishRecord(summarized)
+		return summarized, nil
+	}
 	reader := record.Reader{File: s.newSequentialReader(sealed, &s.hintYielder)}
 	if _, err := reader.ReadAfterOwner(); err != nil {
 		return nil, sealed.wrapError(reader.Offset, err)
 	}
-	if hint, err = s.appendIndexChanges(hint, sealed, &reader, sealed.size, int(s.getMaxHintBytes())); err != nil || reader.Offset < sealed.size {
+	if hint, err = s.appendIndexChanges(hint, sealed, &reader, new(recentBatches), sealed.size, int(s.getMaxHintBytes())); err != nil || reader.Offset < sealed.size {
 		return nil, err
 	}
 	record.FinishRecord(hint)
 	return hint, nil
 }
 
-// appendIndexChanges appends the effect of reader's batches, until it reaches endOffset or hint has maxBytes.
+// appendIndexChanges appends the effect of reader's batches, until it reaches endOffset or hint has maxBytes. It does not read those in recent.
 // Of the headers that only set the applied position, it keeps the last one of each range.
-func (s *Store) appendIndexChanges(hint []byte, source *segment, reader *record.Reader, endOffset int64, maxBytes int) ([]byte, error) {
+func (s *Store) appendIndexChanges(hint []byte, source *segment, reader *record.Reader, recent *recentBatches, endOffset int64, maxBytes int) ([]byte, error) {
 	positions := map[topology.RangeID]storage.Position{}
-	var batch replayedBatch
+	var decoded replayedBatch
 	for reader.Offset < endOffset && len(hint) < maxBytes {
-		if err := s.readBatch(reader, source.segmentIndex, &batch); err != nil {
+		batch, end := recent.takeBatch(source.getAddress(reader.Offset))
+		if end != 0 {
+			reader.Offset, reader.Unread = int64(end-source.getAddress(0)), nil
+		} else if err := s.readBatch(reader, source.segmentIndex, &decoded); err != nil {
 			return nil, source.wrapError(reader.Offset, err)
+		} else {
+			batch = decoded
 		}
 		for header, entries := range batch.iterateUpdates() {
 			if header.IsClear {

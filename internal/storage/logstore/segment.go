@@ -32,6 +32,8 @@ type segment struct {
 	size         int64           // Guarded by Store.writeMutex.
 	sample       segmentSample   // As in the last manifest. Guarded by collector.mutex.
 	writeback    writebackWindow // Guarded by Store.syncMutex, or by collector.mutex if isCold.
+	// isSummarized is set once this process has written the whole summary.
+	isSummarized atomic.Bool
 	// referenceCount counts the store and its cursors. Get takes no reference, and retries if the file is closed.
 	referenceCount atomic.Int32
 	// reclaim, unless nil, follows the release of the last reference. The store sets it before it releases its own.

@@ -130,6 +130,7 @@ type Store struct {
 	recentWrites     decayingSum // In bytes.
 	writeBuffer      []byte
 	batchWrites      []batchWrite
+	batchBuffers     replayedBatch
 	logYielder       yielder
 
 	// batchMutex is held while a batch changes the entries and states of ranges, and never during a file operation.
@@ -203,7 +204,10 @@ func Open(directory string, options Options) (*Store, error) {
 	if s.hasWorkers = !options.isManual; s.hasWorkers {
 		s.startWorker("writeback", s.writebackSignal, func() error { return s.writeBackLog(syncIntervalBytes) })
 		s.startWorker("write hints", s.hintSignal, s.writeHintsIfDue)
-		s.startWorker("write summaries", s.summarySignal, s.writeSummaries)
+		s.startWorker("write summaries", s.summarySignal, func() error {
+			defer s.hintSignal.notify() // A hint is a copy of the summary.
+			return s.writeSummaries()
+		})
 		s.startWorker("checkpoint", s.checkpointSignal, func() error {
 			if err := s.writeCheckpointIfDue(); err != nil {
 				return err

@@ -36,6 +36,7 @@ type summaryWriter struct {
 	reader     record.Reader
 	buffer     []byte
 	yielder    yielder
+	recent     recentBatches
 }
 
 // iterateSummary yields the valid prefix of the segment's summary.
@@ -110,6 +111,7 @@ func (s *Store) writeSummaries() error {
 		var err error
 		if !isDamaged && (!isSealed || w.endAddress > next.getAddress(0) || !s.hasCompleteSummary(next)) {
 			err = s.extendSummary(next, endAddress)
+			next.isSummarized.Store(isSealed && err == nil && w.endAddress == endAddress)
 		}
 		if isSealed || isDamaged || err != nil {
 			w.endAddress = next.getAddress(1 << record.OffsetBits)
@@ -128,6 +130,24 @@ func (s *Store) hasCompleteSummary(sealed *segment) bool {
 		}
 	}
 	return false
+}
+
+// appendSummaryContent appends the index changes of a sealed segment from the summary that this process has written.
+// It returns nil if that is incomplete, or if hint would exceed maxBytes.
+func (s *Store) appendSummaryContent(hint []byte, sealed *segment, maxBytes int) []byte {
+	if !sealed.isSummarized.Load() {
+		return nil
+	}
+	end := sealed.getAddress(0)
+	for next := range s.iterateSummary(sealed) {
+		if max(next.start, sealed.getAddress(0)) != end || len(hint)+len(next.encoded) > maxBytes {
+			return nil
+		}
+		if hint, end = append(hint, next.encoded[hintHeaderBytes:]...), next.end; end == sealed.getAddress(sealed.size) {
+			return hint
+		}
+	}
+	return nil
 }
 
 // extendSummary covers the segment up to endAddress, which is the durable end of a batch.
@@ -158,7 +178,7 @@ func (s *Store) extendSummary(source *segment, endAddress record.LogAddress) err
 	for endOffset := int64(endAddress - source.getAddress(0)); record.LogAddress(startAddress) < endAddress; w.buffer = w.buffer[:0] {
 		start := len(w.buffer)
 		w.buffer = record.AppendIntegers(record.BeginRecord(w.buffer, record.SummaryKind, 0), startAddress, 0)
-		if w.buffer, err = s.appendIndexChanges(w.buffer, source, &w.reader, endOffset, summaryRecordBytes); err != nil {
+		if w.buffer, err = s.appendIndexChanges(w.buffer, source, &w.reader, &w.recent, endOffset, summaryRecordBytes); err != nil {
 			return err
 		}
 		startAddress = uint64(source.getAddress(w.reader.Offset))

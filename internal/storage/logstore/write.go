@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/cpucache"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/logstore/cache"
@@ -12,8 +13,12 @@ import (
 	"github.com/leasekv/leasekv/internal/storage/logstore/record"
 )
 
-// maxBatchBytes ends a write call, and so bounds the write buffer.
-const maxBatchBytes = 2 << 20
+const (
+	// maxBatchBytes ends a write call, and so bounds the write buffer.
+	maxBatchBytes = 2 << 20
+	// The writes of an update arrived long before it, so they are prefetched this many writes before their use.
+	keyPrefetchDistance, valuePrefetchDistance = 8, 2
+)
 
 // Apply implements storage.Store. It writes to the page cache, and slows down if the disk falls behind.
 func (s *Store) Apply(updates []storage.Update) error {
@@ -85,6 +90,11 @@ func (s *Store) prepareAppend() ([]byte, error) {
 	return s.writeBuffer[:0], err
 }
 
+// getEmptyBatch returns a batch with reused buffers. It requires writeMutex.
+func (s *Store) getEmptyBatch() replayedBatch {
+	return replayedBatch{headers: s.batchBuffers.headers[:0], entries: s.batchBuffers.entries[:0]}
+}
+
 func newUpdateHeader(update *storage.Update) record.UpdateHeader {
 	return record.UpdateHeader{
 		RangeID: update.Range, IsClear: update.Clear, TombstoneFloor: update.TombstoneFloor,
@@ -95,6 +105,7 @@ func newUpdateHeader(update *storage.Update) record.UpdateHeader {
 // batchWrite is a write of the batch that is being appended.
 type batchWrite struct {
 	indexKey
+	write        *storage.Write
 	isSuperseded bool // By a later write of the batch.
 }
 
@@ -106,12 +117,17 @@ func (s *Store) selectBatch(updates []storage.Update) (updateCount int, writes [
 		remainingBytes -= int64(record.UpdateHeaderBytes + len(update.Metadata))
 		for index := range update.Writes {
 			remainingBytes -= int64(record.GetWriteSize(&update.Writes[index]))
-			writes = append(writes, batchWrite{indexKey: indexKey{update.Range, s.getFingerprint(update.Writes[index].Key)}})
+			writes = append(writes, batchWrite{indexKey: indexKey{rangeID: update.Range}, write: &update.Writes[index]})
 		}
 	}
 	// A collision in latestIndexes only keeps a write that could have been omitted.
 	var latestIndexes [1 << 10]int32
 	for index := range writes {
+		if index+keyPrefetchDistance < len(writes) {
+			key := writes[index+keyPrefetchDistance].write.Key
+			cpucache.PrefetchSlice(key[:min(len(key), prefetchBytes)])
+		}
+		writes[index].key = s.getFingerprint(writes[index].write.Key)
 		latest := &latestIndexes[(writes[index].key.Check+uint32(writes[index].rangeID))%uint32(len(latestIndexes))]
 		if index > 0 && writes[*latest].indexKey == writes[index].indexKey {
 			writes[*latest].isSuperseded = true
@@ -129,59 +145,87 @@ func (s *Store) appendBatch(updates []storage.Update) ([]storage.Update, error) 
 		return nil, err
 	}
 	updateCount, writes := s.selectBatch(updates)
-	remaining := writes
-	for updateIndex := range updateCount {
-		update := &updates[updateIndex]
-		header, start := newUpdateHeader(update), len(buffer)
-		buffer = header.AppendTo(buffer)
-		for index := range update.Writes {
-			if !remaining[index].isSuperseded {
-				buffer = record.AppendWrite(buffer, update.Range, &update.Writes[index])
-				header.WriteCount++
-			}
-		}
-		header.IsContinued, remaining = updateIndex < updateCount-1, remaining[len(update.Writes):]
-		header.AppendTo(buffer[:start])
+	batch := s.getEmptyBatch()
+	if buffer = s.encodeBatch(buffer, &batch, updates[:updateCount], writes); cap(buffer) <= 2*maxBatchBytes {
+		s.writeBuffer, s.batchWrites, s.batchBuffers = buffer, writes, batch
 	}
-	if cap(buffer) <= 2*maxBatchBytes {
-		s.writeBuffer, s.batchWrites = buffer, writes
-	}
-	offset, err := s.appendRecords(buffer)
+	clear(writes) // Apply retains no memory of the updates.
+	offset, err := s.appendBatchRecords(&batch, buffer)
 	if err != nil {
 		return nil, err
 	}
-	s.applyBatch(updates[:updateCount], writes, buffer, offset)
+	s.applyBatch(&batch, buffer, offset)
 	return updates[updateCount:], nil
 }
 
-// applyBatch changes the state in memory, once the records are at offset of the active segment.
-func (s *Store) applyBatch(updates []storage.Update, writes []batchWrite, records []byte, offset int64) {
+// canShareHeader reports whether next, which follows the updates of header, adds at most one write and a later position of their term.
+func canShareHeader(header *record.UpdateHeader, next *storage.Update) bool {
+	return next.Range == header.RangeID && len(next.Writes) <= 1 && next.Applied.Index != 0 && next.Applied.Term == header.State.Applied.Term &&
+		!next.Clear && next.TombstoneFloor == 0 && next.Metadata == nil
+}
+
+// encodeBatch returns the records of updates in buffer, which is empty. It adds their effect at the end of the active segment to batch.
+func (s *Store) encodeBatch(buffer []byte, batch *replayedBatch, updates []storage.Update, writes []batchWrite) []byte {
+	active := s.getActiveSegment()
+	for len(updates) > 0 {
+		header, start := newUpdateHeader(&updates[0]), len(buffer)
+		header.State.Metadata = slices.Clone(header.State.Metadata)
+		buffer = append(buffer, make([]byte, record.UpdateHeaderBytes+len(header.State.Metadata))...)
+		updateCount, writeCount := 1, len(updates[0].Writes)
+		for ; updateCount < len(updates) && canShareHeader(&header, &updates[updateCount]); updateCount++ {
+			header.State.Applied, writeCount = updates[updateCount].Applied, writeCount+len(updates[updateCount].Writes)
+		}
+		for index, next := range writes[:writeCount] {
+			if ahead := index + valuePrefetchDistance; ahead < len(writes) && !writes[ahead].isSuperseded {
+				cpucache.PrefetchSlice(writes[ahead].write.Value[:min(len(writes[ahead].write.Value), prefetchBytes)])
+			}
+			if offset := len(buffer); !next.isSuperseded {
+				buffer = record.AppendWrite(buffer, header.RangeID, next.write)
+				target := record.NewLocation(active.segmentIndex, active.size+int64(offset), len(buffer)-offset, next.write.Exists)
+				batch.entries = append(batch.entries, rangeEntry{header.RangeID, newEntry(next.key, next.write, target)})
+				header.WriteCount++
+			}
+		}
+		updates, writes = updates[updateCount:], writes[writeCount:]
+		header.IsContinued = len(updates) > 0
+		header.AppendTo(buffer[:start])
+		batch.headers = append(batch.headers, header)
+	}
+	return buffer
+}
+
+// applyBatch changes the state in memory, once the records are at firstOffset of the active segment.
+func (s *Store) applyBatch(batch *replayedBatch, records []byte, firstOffset int64) {
 	s.batchMutex.Lock()
 	defer s.batchMutex.Unlock()
-	segmentIndex, writeIndex, firstOffset := s.getActiveSegment().segmentIndex, 0, offset
-	for updateIndex := range updates {
-		update := &updates[updateIndex]
-		header := newUpdateHeader(update)
-		if s.applyHeader(&header); header.IsClear {
+	entryIndex := 0
+	for header, entries := range batch.iterateUpdates() {
+		if s.applyHeader(header); header.IsClear {
 			s.checkpointSignal.notify()
 			s.collectionSignal.notify()
 		}
-		offset += int64(record.UpdateHeaderBytes + len(update.Metadata))
-		for index := range update.Writes {
-			if writeIndex%PrefetchKeyCount == 0 {
-				s.prefetchEntries(len(writes)-writeIndex, func(distance int) indexKey {
-					s.cache.PrefetchBucket(writes[writeIndex+distance].key)
-					return writes[writeIndex+distance].indexKey
-				})
-			}
-			if write := &update.Writes[index]; !writes[writeIndex].isSuperseded {
-				size := record.GetWriteSize(write)
-				next := newEntry(writes[writeIndex].key, write, record.NewLocation(segmentIndex, offset, size, write.Exists))
-				s.putRecord(update.Range, next, records[offset-firstOffset:][:size])
-				offset += int64(size)
-			}
-			writeIndex++
+		for _, next := range entries {
+			s.prefetchForPut(batch.entries, entryIndex)
+			target := record.Location(next.Location)
+			s.putRecord(next.rangeID, next.Entry, records[target.GetOffset()-firstOffset:][:target.GetSize()])
+			entryIndex++
 		}
+	}
+}
+
+// prefetchForPut is called with ascending values of entryIndex. It loads what putRecord will change into the processor's cache.
+func (s *Store) prefetchForPut(entries []rangeEntry, entryIndex int) {
+	remaining := entries[entryIndex:]
+	if entryIndex%PrefetchKeyCount == 0 {
+		s.prefetchEntries(len(remaining), func(distance int) indexKey {
+			s.cache.PrefetchBucket(remaining[distance].GetFingerprint())
+			return indexKey{remaining[distance].rangeID, remaining[distance].GetFingerprint()}
+		})
+	}
+	if len(remaining) > valuePrefetchDistance {
+		next := &remaining[valuePrefetchDistance]
+		item := s.cache.FindRingSuffix(next.GetFingerprint())
+		cpucache.PrefetchSlice(item[:min(len(item), cache.ItemHeaderBytes+record.Location(next.Location).GetSize(), prefetchBytes)])
 	}
 }
 

@@ -107,7 +107,6 @@ func (s *Store) Sync() error {
 func (s *Store) syncSegments(pending []*segment) error {
 	defer s.summarySignal.notify()
 	if pending[len(pending)-1].number != s.syncedAddress.GetNumber() {
-		defer s.hintSignal.notify()
 		if err := s.fileSystem.SyncDirectory(s.directory); err != nil {
 			return err
 		}
