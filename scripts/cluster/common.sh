@@ -16,6 +16,11 @@ read_lines() {
   LC_ALL=C awk '{sub(/^\357\273\277/, ""); gsub(/^[ \t]+|[ \t\r]+$/, "")} NF' "$1"
 }
 
+# sleep_until_epoch SECONDS returns at that time since 1970, or at once if it has passed.
+sleep_until_epoch() {
+  sleep "$(awk -v deadline="$1" -v now="$EPOCHREALTIME" 'BEGIN {print (deadline > now ? deadline - now : 0)}')"
+}
+
 # find_node CLUSTER_DIRECTORY HOST sets node_name, node_site and admin_address. In every script, HOST may be a node's name,
 # which selects one of several nodes of a host. Those have consecutive ports.
 find_node() {

@@ -13,9 +13,7 @@ require_arguments 5 "$@"
 directory=$1 host=$2 state=$3 start_epoch=$4
 find_node "$directory" "$host"
 
-sleep_until() {
-  sleep "$(awk -v deadline=$((start_epoch + $1)) -v now="$EPOCHREALTIME" 'BEGIN {print (deadline > now ? deadline - now : 0)}')"
-}
+sleep_until() { sleep_until_epoch $((start_epoch + $1)); }
 
 signal_processes() {
   kill "-$1" "$(<"$state/node.pid")"
