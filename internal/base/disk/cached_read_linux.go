@@ -23,7 +23,7 @@ func (f *osFile) ReadCached(buffer []byte, offset int64) (result CacheResult) {
 		vector := unix.Iovec{Base: unsafe.SliceData(buffer)}
 		vector.SetLen(len(buffer))
 		for readBytes := 0; ; { // After a short read, the next call tells the reason.
-			size, errno := readWithoutWaiting(descriptor, &vector, offset, isResident && readBytes == 0)
+			size, errno := f.readWithoutWaiting(descriptor, &vector, offset, isResident && readBytes == 0)
 			if errno == unix.EAGAIN {
 				result = Pending
 			}
@@ -41,11 +41,15 @@ func (f *osFile) ReadCached(buffer []byte, offset int64) (result CacheResult) {
 	return result
 }
 
-func readWithoutWaiting(descriptor int, vector *unix.Iovec, offset int64, isRaw bool) (size uintptr, errno unix.Errno) {
-	if isRaw {
-		size, _, errno = unix.RawSyscall6(unix.SYS_PREADV2, uintptr(descriptor), uintptr(unsafe.Pointer(vector)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
+func (f *osFile) readWithoutWaiting(descriptor int, vector *unix.Iovec, offset int64, isResident bool) (size uintptr, errno unix.Errno) {
+	flags := uintptr(unix.RWF_NOWAIT)
+	if isResident && f.isInMemory {
+		flags = 0 // tmpfs refuses the flag, and waits only for a page in swap.
+	}
+	if isResident {
+		size, _, errno = unix.RawSyscall6(unix.SYS_PREADV2, uintptr(descriptor), uintptr(unsafe.Pointer(vector)), 1, uintptr(offset), uintptr(offset>>32), flags)
 	} else {
-		size, _, errno = unix.Syscall6(unix.SYS_PREADV2, uintptr(descriptor), uintptr(unsafe.Pointer(vector)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
+		size, _, errno = unix.Syscall6(unix.SYS_PREADV2, uintptr(descriptor), uintptr(unsafe.Pointer(vector)), 1, uintptr(offset), uintptr(offset>>32), flags)
 	}
 	return size, errno
 }
@@ -87,9 +91,11 @@ func countCachedPages(descriptor int, offset int64, length int) (int64, unix.Err
 // of a stacked file system, such as overlayfs.
 func (f *osFile) prepareProbes(descriptor int, length int64) error {
 	var fileSystem unix.Statfs_t
-	if _, errno := countCachedPages(descriptor, 0, 1); errno == 0 && unix.Fstatfs(descriptor, &fileSystem) == nil {
+	if unix.Fstatfs(descriptor, &fileSystem) == nil {
 		magic := uint32(fileSystem.Type)
-		f.usesCachestat = magic == unix.EXT4_SUPER_MAGIC || magic == unix.XFS_SUPER_MAGIC || magic == unix.BTRFS_SUPER_MAGIC
+		_, errno := countCachedPages(descriptor, 0, 1)
+		f.isInMemory = magic == unix.TMPFS_MAGIC
+		f.usesCachestat = errno == 0 && (f.isInMemory || magic == unix.EXT4_SUPER_MAGIC || magic == unix.XFS_SUPER_MAGIC || magic == unix.BTRFS_SUPER_MAGIC)
 	}
 	if f.usesCachestat {
 		return nil

@@ -2,11 +2,13 @@ package disk
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestCachedReadStartsNoDiskRead(t *testing.T) {
@@ -49,4 +51,25 @@ func checkCachedReads(t *testing.T, prepareProbes func(file *osFile, descriptor 
 	mappings, err := os.ReadFile("/proc/self/maps")
 	require.NoError(t, err)
 	require.NotContains(t, string(mappings), path)
+}
+
+func TestCachedReadFillsFromTmpfs(t *testing.T) {
+	var fileSystem unix.Statfs_t
+	if unix.Statfs("/dev/shm", &fileSystem) != nil || uint32(fileSystem.Type) != unix.TMPFS_MAGIC {
+		t.Skip("/dev/shm is not a tmpfs")
+	}
+	created, err := os.CreateTemp("/dev/shm", "leasekv-")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, os.Remove(created.Name())) }()
+	content := bytes.Repeat([]byte("content"), 1000)
+	_, err = created.Write(content)
+	require.NoError(t, errors.Join(err, created.Close()))
+	file, err := OS{}.OpenFile(created.Name(), 0)
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, file.(*osFile).prepareProbes(int(file.(*osFile).Fd()), int64(len(content))))
+	buffer := make([]byte, 2000)
+	require.Equal(t, Filled, file.ReadCached(buffer, 3000))
+	require.Equal(t, content[3000:5000], buffer)
+	require.NotEqual(t, Filled, file.ReadCached(buffer, 6000), "the range exceeds the file")
 }

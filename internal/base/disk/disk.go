@@ -104,6 +104,7 @@ type osFile struct {
 	// ExpectCachedReads sets one of these. probedMapping is never accessed, and tells which pages are resident.
 	usesCachestat bool
 	probedMapping []byte
+	isInMemory    bool // On tmpfs.
 	isUnmapped    atomic.Bool
 }
 
