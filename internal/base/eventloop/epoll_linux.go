@@ -16,6 +16,8 @@ type eventBuffer [128]unix.EpollEvent
 // epollSet is an epoll instance with a timer. Its system calls that return no error fail only for invalid arguments.
 type epollSet struct {
 	descriptor, timerDescriptor int
+	// stopDescriptor is always readable, but the set reports that only after stopWaits.
+	stopDescriptor int
 	// notifier is a second instance, in the runtime's poller, that contains the first with EPOLLONESHOT. Events therefore
 	// wake a thread of the runtime only during parkUntilReady.
 	notifier    *os.File
@@ -29,29 +31,34 @@ func openEpollSet() (*epollSet, error) {
 	descriptor, setError := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	notifier, notifierError := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	timer, timerError := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
-	err := errors.Join(setError, notifierError, timerError)
-	e := &epollSet{descriptor: descriptor, timerDescriptor: timer}
+	stop, stopError := unix.Eventfd(1, unix.EFD_CLOEXEC)
+	err := errors.Join(setError, notifierError, timerError, stopError)
+	e := &epollSet{descriptor: descriptor, timerDescriptor: timer, stopDescriptor: stop}
 	if err == nil {
-		err = errors.Join(e.addDescriptor(timer), unix.SetNonblock(notifier, true),
+		err = errors.Join(e.addDescriptor(timer), unix.EpollCtl(descriptor, unix.EPOLL_CTL_ADD, stop, &unix.EpollEvent{}), unix.SetNonblock(notifier, true),
 			unix.EpollCtl(notifier, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
 	}
 	if e.notifier, e.onNotifierReady = os.NewFile(uintptr(notifier), "epoll"), e.pollNotifier; err == nil {
 		e.rawNotifier, err = e.notifier.SyscallConn()
 	}
 	if err != nil {
-		e.stopParking()
+		e.stopWaits()
 		e.closeDescriptors()
 		return nil, fmt.Errorf("create an epoll instance: %w", err)
 	}
 	return e, nil
 }
 
-// stopParking makes the current and every later call of parkUntilReady return.
-func (e *epollSet) stopParking() { _ = e.notifier.Close() }
+// stopWaits makes the current and every later call of parkUntilReady and blockUntilEvents return.
+func (e *epollSet) stopWaits() {
+	_ = e.notifier.Close()
+	_ = unix.EpollCtl(e.descriptor, unix.EPOLL_CTL_MOD, e.stopDescriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(e.stopDescriptor)})
+}
 
 func (e *epollSet) closeDescriptors() {
 	_ = unix.Close(e.descriptor)
 	_ = unix.Close(e.timerDescriptor)
+	_ = unix.Close(e.stopDescriptor)
 }
 
 // addDescriptor reports each change of the descriptor's readiness, until it is closed.
@@ -73,6 +80,12 @@ func pollEvents(descriptor int, events []unix.EpollEvent) []unix.EpollEvent {
 		return nil
 	}
 	return events[:count]
+}
+
+// blockUntilEvents is an ordinary system call, so the runtime takes the processor if the call lasts. A signal ends it early.
+func blockUntilEvents(descriptor int, events []unix.EpollEvent) []unix.EpollEvent {
+	count, _ := unix.EpollWait(descriptor, events, -1)
+	return events[:max(count, 0)]
 }
 
 // parkUntilReady parks the goroutine even if the set is ready, so that its processor first runs other goroutines and timers,

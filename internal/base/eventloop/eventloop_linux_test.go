@@ -75,9 +75,12 @@ func exchangeByte(t *testing.T, client net.Conn, value byte) bool {
 // The clients are in the runtime's poller, so they also fail if loops starve it. The race detector finds overlapping handlers.
 func TestNoEventIsLostWhileHandlersLeaveTheirLoops(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	for _, processorCount := range []int{1, 2, 8} {
+	for runIndex, processorCount := range []int{1, 2, 8, 2, 8} {
 		runtime.GOMAXPROCS(processorCount)
 		p := startPoller(t)
+		if runIndex >= 3 {
+			forceBlocking(p)
+		}
 		var clients sync.WaitGroup
 		for index := range 2 * len(eventBuffer{}) {
 			s, client := connectSocket(t, p)
@@ -204,6 +207,12 @@ func TestDeadlineAndCloseEndHandleInputAfterItsHandler(t *testing.T) {
 
 func TestScheduledHandlersRunWithoutInputAndNotEarly(t *testing.T) {
 	p := startPoller(t)
+	checkScheduledHandlers(t, p)
+	forceBlocking(p)
+	checkScheduledHandlers(t, p)
+}
+
+func checkScheduledHandlers(t *testing.T, p *Poller) {
 	var handlers sync.WaitGroup
 	for _, delay := range []time.Duration{20 * time.Millisecond, 0, 300 * time.Microsecond, 30 * time.Millisecond} {
 		s, _ := connectSocket(t, p)

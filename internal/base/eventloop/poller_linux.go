@@ -12,8 +12,6 @@ import (
 const (
 	// timeSlice is the time after which a loop parks even if events are ready, so that other goroutines get its processor.
 	timeSlice = time.Millisecond
-	// processorCountInterval limits the calls of runtime.GOMAXPROCS, which takes the scheduler's lock.
-	processorCountInterval = 10 * time.Millisecond
 	// A further loop starts if each has socketsPerLoop ready sockets, or one has been ready for maxQueueDelay. Less work
 	// would be done before another thread has woken.
 	socketsPerLoop = 6
@@ -39,6 +37,8 @@ type Poller struct {
 	epollUsers sync.WaitGroup
 	// loopStarts has an element for each spare goroutine that is to run a loop.
 	loopStarts chan struct{}
+	// waiterThread belongs to the loop that has set hasWaiter.
+	waiterThread shortSliceThread
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -48,9 +48,7 @@ type Poller struct {
 	busyCount  int
 	hasWaiter  bool
 	spareCount int
-	// processorCount is GOMAXPROCS at processorsCountedAt.
-	processorCount      int
-	processorsCountedAt time.Duration
+	policy     waitPolicy
 	// resumedAt is when a loop last returned from the runtime's poller.
 	resumedAt time.Duration
 	// hasMoreEvents is set if the last poll filled its buffer.
@@ -71,7 +69,7 @@ func NewPoller() (*Poller, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Poller{epoll: epoll, loopStarts: make(chan struct{}, maxSpareCount), processorCount: runtime.GOMAXPROCS(0)}
+	p := &Poller{epoll: epoll, loopStarts: make(chan struct{}, maxSpareCount), policy: newWaitPolicy()}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.startLoop()
@@ -84,8 +82,9 @@ func (p *Poller) Close() {
 	p.isClosed, p.spareCount = true, 0
 	close(p.loopStarts)
 	p.mutex.Unlock()
-	p.epoll.stopParking()
+	p.epoll.stopWaits()
 	p.epollUsers.Wait()
+	p.waiterThread.moveToThread(0)
 	p.epoll.closeDescriptors()
 }
 
@@ -143,7 +142,7 @@ func (p *Poller) runLoop(buffer *eventBuffer) {
 		switch {
 		case p.ready.length > 0:
 			mayFindEvents = p.runHandler(p.ready.popSocket())
-		case p.isClosed || p.hasWaiter && !mayFindEvents || p.busyCount > p.processorCount+1:
+		case p.isClosed || p.hasWaiter && !mayFindEvents || p.busyCount > p.policy.processorCount+1:
 			p.busyCount--
 			return
 		case p.hasWaiter || p.hasMoreEvents:
@@ -168,21 +167,24 @@ func (p *Poller) pollWithoutWaiting(buffer *eventBuffer, yieldsProcessor bool) {
 	p.queueEvents(events)
 }
 
-// waitForEvents releases the mutex meanwhile. It waits in the runtime's poller: a wait that keeps the processor saves CPU time,
-// but raises the p99 of reads at a node that applies many writes (journal/speed-limits.md).
+// waitForEvents releases the mutex meanwhile.
 func (p *Poller) waitForEvents(buffer *eventBuffer) {
 	now := getTime()
-	if now-p.processorsCountedAt >= processorCountInterval {
-		p.processorCount, p.processorsCountedAt = runtime.GOMAXPROCS(0), now
-	}
-	isSliceOver := now-p.resumedAt >= timeSlice
+	isNewWindow := p.policy.advanceWindow(now)
+	shouldBlock, isSliceOver := p.policy.shouldBlock, now-p.resumedAt >= timeSlice
 	p.hasWaiter, p.busyCount = true, p.busyCount-1
 	p.mutex.Unlock()
 	var events []unix.EpollEvent
-	if !isSliceOver {
+	if shouldBlock {
+		if isNewWindow {
+			runtime.Gosched()
+		}
+		p.waiterThread.moveToThread(unix.Gettid())
+		events = blockUntilEvents(p.epoll.descriptor, buffer[:])
+	} else if p.waiterThread.moveToThread(0); !isSliceOver {
 		events = pollEvents(p.epoll.descriptor, buffer[:])
 	}
-	mustPark := len(events) == 0
+	mustPark := !shouldBlock && len(events) == 0
 	if mustPark {
 		p.epoll.parkUntilReady()
 		events = pollEvents(p.epoll.descriptor, buffer[:])
@@ -259,7 +261,7 @@ func (p *Poller) runHandler(s *Socket) (hasStayed bool) {
 	if handler == nil {
 		return true
 	}
-	if p.ready.length > 0 && p.busyCount < p.processorCount &&
+	if p.ready.length > 0 && p.busyCount < p.policy.processorCount &&
 		(p.ready.length >= socketsPerLoop*p.busyCount || getTime()-p.ready.head.readyAt > maxQueueDelay) {
 		p.startLoop()
 	}
@@ -272,6 +274,7 @@ func (p *Poller) runHandler(s *Socket) (hasStayed bool) {
 	if hasStayed = s.isOnLoop; !hasStayed {
 		p.busyCount++
 	}
+	p.policy.recordHandler(hasStayed)
 	if s.state, s.isOnLoop = handlerIdle, false; isFinished {
 		s.handler = nil
 		s.reads.signalChange()
@@ -281,10 +284,13 @@ func (p *Poller) runHandler(s *Socket) (hasStayed bool) {
 	return hasStayed
 }
 
-func (p *Poller) leaveLoop() {
+// leaveLoop reports whether the caller should yield its thread to the new loop. Otherwise no input would be read until
+// another thread has woken, and most input is for handlers that stay.
+func (p *Poller) leaveLoop() (shouldYield bool) {
 	if p.busyCount--; p.ready.length > 0 || !p.hasWaiter {
 		p.startLoop()
 	}
+	return p.policy.shouldBlock && !p.hasWaiter
 }
 
 func (p *Poller) addSocket(s *Socket) error {

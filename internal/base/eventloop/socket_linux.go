@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -127,8 +128,11 @@ func (s *Socket) LeaveLoop() {
 	if s.isOnLoop {
 		s.isOnLoop = false
 		s.poller.mutex.Lock()
-		defer s.poller.mutex.Unlock()
-		s.poller.leaveLoop()
+		shouldYield := s.poller.leaveLoop()
+		s.poller.mutex.Unlock()
+		if shouldYield {
+			runtime.Gosched()
+		}
 	}
 }
 
