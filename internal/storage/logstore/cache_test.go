@@ -79,3 +79,26 @@ func TestHitsRaceWithChangesOfItems(t *testing.T) {
 	require.Zero(t, remainingSharedBytes)
 	require.EqualValues(t, cacheBytes, store.cache.GetUsableBytes())
 }
+
+// Compressed values differ in size, and the most read keys are often the most written.
+func TestKeyStaysInFullCacheWhileItsSizeChanges(t *testing.T) {
+	const cacheBytes = 1 << 20
+	store, random := openPacedStore(t, Options{CacheBytes: cacheBytes, FileSystem: storagetest.NewFileSystem(), isManual: true}), rand.New(rand.NewPCG(0, 0))
+	writeValue := func(keyIndex, size int) []byte {
+		value := bytes.Repeat([]byte{byte(size)}, size)
+		require.NoError(t, applyWrite(store, keyIndex, storage.Record{Value: value, Version: 1, Exists: true}))
+		return value
+	}
+	for keyIndex := range cacheBytes / 2000 {
+		writeValue(keyIndex, 4000)
+	}
+	for range 2 {
+		requireValue(t, store, 1000, writeValue(1000, 100))
+	}
+	missCount, insertedBytes := store.cache.GetMissCount(), store.cache.GetInsertedBytes()
+	for count := range 2000 {
+		requireValue(t, store, 1000, writeValue(1000, 100+random.IntN(1+2*count)))
+	}
+	require.Equal(t, missCount, store.cache.GetMissCount())
+	require.Less(t, store.cache.GetInsertedBytes()-insertedBytes, uint64(12*4000), "each new item is at least an eighth larger")
+}

@@ -20,9 +20,12 @@ import (
 )
 
 const (
-	// A cached item is the log address of a record, followed by the record.
-	ItemHeaderBytes = 8
-	itemAlignment   = 64
+	// A cached item is the log address of a record[8] and the size of the item[4], followed by the record.
+	ItemHeaderBytes = 12
+	itemSizeOffset  = 8
+	// growthDivisor gives a record that has outgrown its item a spare eighth, so that one that keeps growing is seldom moved.
+	growthDivisor = 8
+	itemAlignment = 64
 	// ringBytesPerBucket gives a bucket two items of 2 KB on average, and leaves words for small ones.
 	ringBytesPerBucket = 4096
 	bucketWayCount     = 8
@@ -181,13 +184,13 @@ func (c *Cache) OfferRecord(key index.Fingerprint, address record.LogAddress, ve
 		}
 	}
 	if c.mutex.TryLock() {
-		c.insertItem(word, key, address, verified)
+		c.insertItem(word, key, address, verified, 0)
 		c.mutex.Unlock()
 	}
 }
 
-func (c *Cache) insertItem(word *atomic.Uint64, key index.Fingerprint, address record.LogAddress, inserted record.Record) {
-	ringBytes, usableBytes, itemBytes := uint64(len(c.ring)), c.usableBytes.Load(), getItemBytes(len(inserted))
+func (c *Cache) insertItem(word *atomic.Uint64, key index.Fingerprint, address record.LogAddress, inserted record.Record, spareBytes int) {
+	ringBytes, usableBytes, itemBytes := uint64(len(c.ring)), c.usableBytes.Load(), getItemBytes(len(inserted)+spareBytes)
 	if itemBytes > usableBytes/8 {
 		return
 	}
@@ -196,6 +199,7 @@ func (c *Cache) insertItem(word *atomic.Uint64, key index.Fingerprint, address r
 		position += ringBytes - offset
 	}
 	c.head.Swap(position + itemBytes) // Unlike Store, Swap also orders the later stores after it.
+	binary.LittleEndian.PutUint32(c.ring[position%ringBytes+itemSizeOffset:], uint32(itemBytes))
 	c.writeItem(position, address, inserted)
 	if position < 2*ringBytes && position%hugePageBytes+itemBytes >= hugePageBytes {
 		select {
@@ -227,19 +231,26 @@ func (c *Cache) findItem(key index.Fingerprint, target RecordID) (word *atomic.U
 	return word, position
 }
 
-// ReplaceRecord is told of each written value, and requires Lock. It reuses the item of the previous record if that is
-// large enough, so overwrites of a cached key evict no other key.
+// getSpaceOfItem requires mutex. It returns the size of the largest record that the item at position can hold.
+func (c *Cache) getSpaceOfItem(position uint64) int {
+	return int(binary.LittleEndian.Uint32(c.ring[position%uint64(len(c.ring))+itemSizeOffset:])) - ItemHeaderBytes
+}
+
+// ReplaceRecord is told of each written value, and requires Lock. A cached key stays cached. It keeps its item if that is
+// large enough, so overwrites evict other keys only until the item fits the key's largest value.
 func (c *Cache) ReplaceRecord(key index.Fingerprint, previous RecordID, address record.LogAddress, written record.Record) {
 	word, position := c.findItem(key, previous)
 	switch {
-	case position != 0 && getItemBytes(len(written)) <= getItemBytes(previous.Size):
+	case position != 0 && len(written) <= c.getSpaceOfItem(position) && !c.isEvicted(position, len(written)):
 		c.writeItem(position, address, written)
-	case !c.hasCapacity(len(written)): // If the key was cached, its next miss admits it.
+	case position != 0:
+		c.insertItem(word, key, address, written, len(written)/growthDivisor)
+	case !c.hasCapacity(len(written)):
 	case word != nil:
-		c.insertItem(word, key, address, written)
+		c.insertItem(word, key, address, written, 0)
 	default:
 		if word = c.getBucket(key).chooseWord(key, 0); word.Load() == 0 {
-			c.insertItem(word, key, address, written)
+			c.insertItem(word, key, address, written, 0)
 		}
 	}
 }
