@@ -36,10 +36,8 @@ const (
 
 // fieldCode splits the values of a field into a symbol and extra bits, which are the low bits of the value.
 type fieldCode struct {
-	firstValue       int
-	extraBitCounts   []uint8
-	predefined       *fseTable
-	predefinedStates *fieldTable
+	extraBitCounts []uint8
+	predefined     *fseTable
 	// smallSymbols is indexed by the value. Each power of two beyond it has one symbol.
 	smallSymbols [128]uint8
 }
@@ -54,8 +52,7 @@ var fieldCodes = [fieldCount]*fieldCode{
 }
 
 func newFieldCode(firstValue int, extraBitCounts []uint8, predefined distribution) *fieldCode {
-	c := &fieldCode{firstValue: firstValue, extraBitCounts: extraBitCounts, predefined: predefined.buildTable()}
-	c.predefinedStates = c.buildFieldTable(predefined)
+	c := &fieldCode{extraBitCounts: extraBitCounts, predefined: predefined.buildTable()}
 	for symbol, value := uint8(0), firstValue; value < len(c.smallSymbols); symbol++ {
 		for range 1 << extraBitCounts[symbol] {
 			c.smallSymbols[value] = symbol
@@ -70,23 +67,6 @@ func (c *fieldCode) getSymbol(value int) uint8 {
 		return c.smallSymbols[value]
 	}
 	return c.smallSymbols[len(c.smallSymbols)-1] + uint8(bits.Len(uint(value/len(c.smallSymbols))))
-}
-
-// getBaseValue returns the lowest value of symbol.
-func (c *fieldCode) getBaseValue(symbol uint8) int {
-	value := c.firstValue
-	for _, bitCount := range c.extraBitCounts[:symbol] {
-		value += 1 << bitCount
-	}
-	return value
-}
-
-// readFieldDistributions decodes the part of a dictionary after its Huffman table.
-func readFieldDistributions(content []byte) (described [fieldCount]distribution) {
-	for _, field := range [...]int{offsetField, matchSizeField, literalCountField} {
-		described[field], content = readDistribution(content)
-	}
-	return described
 }
 
 // encoderTables is the immutable form of a dictionary for encoders.
@@ -107,7 +87,9 @@ func buildEncoderTables(content []byte) *encoderTables {
 	if t.literals, content, err = huff0.ReadTable(content[dictionaryHeaderSize:], nil); err != nil {
 		return nil
 	}
-	for field, described := range readFieldDistributions(content) {
+	for _, field := range [...]int{offsetField, matchSizeField, literalCountField} {
+		var described distribution
+		described, content = readDistribution(content)
 		t.fields[field] = described.buildTable()
 	}
 	return t

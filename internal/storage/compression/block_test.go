@@ -2,6 +2,7 @@ package compression
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -18,10 +19,9 @@ func requireDecodableBlock(t *testing.T, e *blockEncoder, dictionary *Dictionary
 	if len(block) >= len(value) {
 		return false
 	}
-	plain, err := dictionary.appendWithLibrary(nil, len(value), block)
+	plain, err := dictionary.appendPlainValue(nil, append(binary.AppendUvarint(make([]byte, dictionaryIDSize), uint64(len(value))), block...))
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(value, plain), "a value of %d bytes has changed", len(value))
-	require.True(t, len(block) > maxBlockSize || requireEqualDecodings(t, dictionary, block, len(value)), "blockDecoder has declined a value of %d bytes", len(value))
 	return true
 }
 

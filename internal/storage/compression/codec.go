@@ -69,12 +69,9 @@ func (d *Dictionary) Compress(value []byte) []byte {
 	}
 	compressed := binary.LittleEndian.AppendUint64(make([]byte, 0, dictionaryIDSize+binary.MaxVarintLen32+len(e.block)), uint64(d.ID))
 	compressed = append(binary.AppendUvarint(compressed, uint64(len(value))), e.block...)
-	// Every replica stores these bytes, so a defect of the encoder or of a decoder would lose the value. Earlier releases use only the library.
+	// Every replica stores these bytes, so a defect of the encoder would lose the value.
 	var err error
 	if e.decoded, err = d.appendPlainValue(e.decoded[:0], compressed); err != nil || !bytes.Equal(e.decoded, value) {
-		return nil
-	}
-	if e.decoded, err = d.appendWithLibrary(e.decoded[:0], len(value), e.block); err != nil || !bytes.Equal(e.decoded, value) {
 		return nil
 	}
 	return compressed
@@ -156,17 +153,6 @@ func (d *Dictionary) appendPlainValue(buffer, compressed []byte) ([]byte, error)
 	if plainSize == 0 {
 		return nil, wire.ErrMalformed
 	}
-	if tables := d.getDecoderTables(); tables != nil {
-		c := blockDecoders.Get().(*blockDecoder)
-		defer blockDecoders.Put(c)
-		if plain := c.decodeBlock(tables, blocks, plainSize); plain != nil {
-			return append(buffer, plain...), nil
-		}
-	}
-	return d.appendWithLibrary(buffer, plainSize, blocks)
-}
-
-func (d *Dictionary) appendWithLibrary(buffer []byte, plainSize int, blocks []byte) ([]byte, error) {
 	c, err := acquireDecoder()
 	if err != nil {
 		return nil, err

@@ -277,15 +277,6 @@ func BenchmarkCodec(b *testing.B) {
 			}
 			b.ReportMetric(float64(len(slices.Concat(cards...)))/float64(len(slices.Concat(compressed...))), "ratio")
 		})
-		b.Run(fmt.Sprintf("decompress with the library/ciphertext=%t", hasCiphertext), func(b *testing.B) {
-			buffer := make([]byte, 0, 8<<10)
-			for index := 0; b.Loop(); index++ {
-				_, plainSize, blocks := parseValue(compressed[index%len(cards)])
-				if _, err := set.GetCurrent().appendWithLibrary(buffer, plainSize, blocks); err != nil {
-					b.Fatal(err)
-				}
-			}
-		})
 		b.Run(fmt.Sprintf("decompress/ciphertext=%t", hasCiphertext), func(b *testing.B) {
 			buffer := make([]byte, 0, 8<<10)
 			for index := 0; b.Loop(); index++ {

@@ -34,7 +34,6 @@ type Dictionary struct {
 	serial uint64
 	// getEncoderTables builds them at its first call, which only leaders make.
 	getEncoderTables func() *encoderTables
-	getDecoderTables func() *decoderTables
 }
 
 var lastSerial atomic.Uint64
@@ -66,7 +65,6 @@ func (r *Registry) InternDictionary(content []byte) (*Dictionary, error) {
 	maps.DeleteFunc(r.dictionaries, func(_ [sha256.Size]byte, known weak.Pointer[Dictionary]) bool { return known.Value() == nil })
 	added := &Dictionary{ID: DictionaryID(binary.LittleEndian.Uint64(hash[:])), content: bytes.Clone(content), serial: lastSerial.Add(1)}
 	added.getEncoderTables = sync.OnceValue(func() *encoderTables { return buildEncoderTables(added.content) })
-	added.getDecoderTables = sync.OnceValue(func() *decoderTables { return buildDecoderTables(added.content) })
 	r.dictionaries[hash] = weak.Make(added)
 	return added, nil
 }
