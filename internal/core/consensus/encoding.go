@@ -221,9 +221,5 @@ func decodeSnapshot(encoded []byte) (*storage.LogBase, error) {
 	if slices.ContainsFunc(state.GetVoters(), func(id uint64) bool { return id > math.MaxUint32 }) {
 		return nil, errors.New("the snapshot's voter set has a node ID above 32 bits")
 	}
-	base := &storage.LogBase{Position: storage.Position{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}}
-	for _, id := range state.GetVoters() {
-		base.Voters = append(base.Voters, topology.NodeID(id))
-	}
-	return base, nil
+	return new(buildSnapshotBase(snapshot.GetMetadata())), nil
 }

@@ -1,8 +1,5 @@
-// Package consensus implements Raft on a range's log, and validates everything that reaches it.
-//
-// It has the rules and the wire format of etcd raft, which earlier releases ran, without the parts that the engine
-// replaces: timers, pre-votes, learners, reads and leadership transfers. TestNodeMatchesReference compares the two
-// after each input. No other package imports that library.
+// Package consensus runs etcd raft on a range's log, and validates everything that reaches that library.
+// No other package imports it.
 package consensus
 
 import (

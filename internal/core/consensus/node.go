@@ -1,60 +1,66 @@
 package consensus
 
 import (
-	"fmt"
+	"math"
 	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/leasekv/leasekv/internal/base/cpucache"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // Role is a voter's state in its term.
-type Role uint8
+type Role raft.StateType
 
-// The roles. There is no pre-vote: the engine decides who may campaign.
+// The roles. PreVote is not used.
 const (
-	Follower Role = iota
-	Candidate
-	Leader
+	Follower  = Role(raft.StateFollower)
+	Candidate = Role(raft.StateCandidate)
+	Leader    = Role(raft.StateLeader)
 )
 
-func (r Role) String() string { return [...]string{"follower", "candidate", "leader"}[r] }
+func (r Role) String() string { return raft.StateType(r).String() }
 
-// Node is the Raft member of one range. It has no timers: the caller starts elections and sends heartbeats.
+// These bound the appends that one follower has not acknowledged.
+const (
+	maxInflightCount = 256
+	maxInflightBytes = 32 << 20
+)
+
+// Node is the Raft member of one range. It is never ticked: the caller starts elections and sends heartbeats.
 // After any input, the caller calls TakeReady until there is no more output.
 type Node struct {
-	log currentLog
-	// hardState, role and leader are ahead of log.HardState, reportedRole and reportedLeader until the next Ready.
-	hardState                  storage.HardState
-	id, leader, reportedLeader topology.NodeID
-	role, reportedRole         Role
-	maxAppendBytes             int
-
-	// A voter change takes effect when it is applied: once it is committed, and durable at this node.
-	appliedIndex uint64
-	voters       []topology.NodeID // At appliedIndex.
-	// changeIndex is not below the index of any voter change in the log.
-	changeIndex uint64
-	progress    []progress // One for each of voters, in the order of the IDs.
-
-	messages  []queuedMessage // May be sent at the next Ready.
-	responses Responses       // Wait for the write of the next Ready.
 	deferredInput
+	rawNode        *raft.RawNode
+	log            *VoterLog
+	id             topology.NodeID
+	maxAppendBytes int
+	appliedIndex   uint64
+	// stepped has the entries of the appends and proposals since the last Ready, in order, so that each is decoded once.
+	stepped []steppedEntry
 }
 
-// NewNode starts a member with log, which it changes from then on. The caller may only compact it, up to the applied index.
-func NewNode(id topology.NodeID, log *VoterLog, maxAppendBytes int) *Node {
-	n := &Node{
-		log: currentLog{reported: log, durableIndex: log.GetLastIndex()}, hardState: log.HardState, id: id, maxAppendBytes: maxAppendBytes,
-		appliedIndex: log.Base.Index, changeIndex: log.GetLastIndex(),
+type steppedEntry struct {
+	decoded   *rangelog.Entry
+	raftEntry *pb.Entry // Nil for a proposal, which Raft copies.
+}
+
+// NewNode starts a member with log, which it changes from then on. The caller may only compact it.
+func NewNode(id topology.NodeID, log *VoterLog, maxAppendBytes int) (*Node, error) {
+	rawNode, err := raft.NewRawNode(&raft.Config{
+		ID: uint64(id), ElectionTick: 2, HeartbeatTick: 1, Storage: raftStorage{log}, Applied: log.Base.Index,
+		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true, Logger: assertionLogger{},
+		MaxSizePerMsg: uint64(maxAppendBytes), MaxCommittedSizePerReady: math.MaxUint64, MaxInflightMsgs: maxInflightCount, MaxInflightBytes: maxInflightBytes,
+	})
+	if err != nil {
+		return nil, err
 	}
-	if commit := log.HardState.Commit; commit < log.Base.Index || commit > log.GetLastIndex() {
-		panic(fmt.Sprintf("commit index %d is outside the log from %d to %d", commit, log.Base.Index, log.GetLastIndex()))
-	}
-	n.setVoters(log.BaseVoters)
-	n.becomeFollower(n.hardState.Term, 0)
-	return n
+	return &Node{rawNode: rawNode, log: log, id: id, maxAppendBytes: maxAppendBytes, appliedIndex: log.Base.Index}, nil
 }
 
 // Status is Raft's current state, which is ahead of the log's until the next Ready.
@@ -66,83 +72,115 @@ type Status struct {
 
 // GetStatus returns the current state.
 func (n *Node) GetStatus() Status {
-	return Status{Term: n.hardState.Term, Role: n.role, Leader: n.leader}
+	status := n.rawNode.BasicStatus()
+	return Status{Term: status.GetTerm(), Role: Role(status.RaftState), Leader: topology.NodeID(status.Lead)}
 }
 
-// StepMessage takes a validated message. It retains m.Entries until the next Ready.
+// StepMessage passes a validated message to Raft.
 func (n *Node) StepMessage(m *Message) {
+	built := buildRaftMessage(m)
+	if m.Type == Append && len(m.Entries) > 0 {
+		built.Entries = buildRaftEntries(m.Entries)
+		for index, decoded := range m.Entries {
+			n.stepped = append(n.stepped, steppedEntry{decoded, built.Entries[index]})
+		}
+	}
+	if m.Snapshot != nil && !slices.Contains(m.Snapshot.Voters, n.id) {
+		// The snapshot precedes this voter's addition, and Raft ignores one that does not name it.
+		built.Snapshot.Metadata.ConfState.Learners = []uint64{uint64(n.id)}
+	}
 	n.StepDeferredInput()
-	n.dispatchMessage(m)
+	n.stepRaft(built)
 }
 
-func (n *Node) dispatchMessage(m *Message) {
-	isResponse := m.Type == AppendResponse || m.Type == VoteResponse || m.Type == HeartbeatResponse
-	if m.Term < n.hardState.Term || isResponse && n.findProgress(m.From) == nil {
-		return
+// stepRaft treats what Raft refuses as lost: a response of a node that is no voter, or a proposal without leadership.
+func (n *Node) stepRaft(m *pb.Message) { _ = n.rawNode.Step(m) }
+
+// MayReplaceEntries reports whether the append overlaps the log, or an append since the last Ready.
+func (n *Node) MayReplaceEntries(m *Message) bool {
+	lastIndex := n.log.GetLastIndex()
+	if len(n.stepped) > 0 {
+		lastIndex = n.stepped[len(n.stepped)-1].decoded.Index
 	}
-	if m.Term > n.hardState.Term {
-		n.becomeFollower(m.Term, 0)
-	}
-	switch {
-	case m.Type == VoteRequest:
-		n.receiveVoteRequest(m)
-	case m.Type == VoteResponse && n.role == Candidate:
-		n.receiveVoteResponse(m)
-	case m.Type == AppendResponse && n.role == Leader:
-		n.receiveAppendResponse(m)
-	case m.Type == HeartbeatResponse && n.role == Leader:
-		n.receiveHeartbeatResponse(m)
-	case (m.Type == Append || m.Type == Heartbeat || m.Type == Snapshot) && n.role != Leader:
-		n.receiveLeaderMessage(m)
-	}
+	return len(m.Entries) > 0 && m.Position.Index < lastIndex
 }
 
-// setRole discards the votes and the followers' progress.
-func (n *Node) setRole(role Role, term uint64, leader topology.NodeID) {
-	if term != n.hardState.Term {
-		n.hardState.Term, n.hardState.Vote = term, 0
-	}
-	n.role, n.leader = role, leader
-	for index := range n.progress {
-		n.progress[index] = progress{id: n.progress[index].id, nextIndex: n.log.getLastIndex() + 1}
-	}
-}
-
-func (n *Node) becomeFollower(term uint64, leader topology.NodeID) { n.setRole(Follower, term, leader) }
-
-// setVoters keeps the progress of those that remain. The first append to a new one has the last entry.
-func (n *Node) setVoters(voters []topology.NodeID) {
-	updated := make([]progress, len(voters))
-	for index, id := range slices.Sorted(slices.Values(voters)) {
-		updated[index] = progress{id: id, nextIndex: n.log.getLastIndex()}
-		if known := n.findProgress(id); known != nil {
-			updated[index] = *known
+// ProposeEntries appends entries whose positions follow the leader's log in its term.
+func (n *Node) ProposeEntries(entries []*rangelog.Entry) {
+	proposal := buildRaftMessage(&Message{Type: MessageType(pb.MsgProp), From: n.id})
+	proposal.Entries = buildRaftEntries(entries)
+	// Raft copies the data, but uses only its size. That of a small batch can reach neither limit on appends.
+	isSmall := getAppendSize(entries) <= min(n.maxAppendBytes, maxInflightBytes/maxInflightCount)
+	for index, proposed := range entries {
+		n.stepped = append(n.stepped, steppedEntry{decoded: proposed})
+		if isSmall && proposed.Kind != rangelog.VoterEntry {
+			proposal.Entries[index].Data = nil
+		} else if proposed.Kind == rangelog.VoterEntry && rangelog.IsJoint(n.log.LatestVoters) {
+			// Raft accepts only an empty change as the end of a joint set.
+			proposal.Entries[index].Type, proposal.Entries[index].Data = pb.EntryConfChangeV2.Enum(), nil
 		}
 	}
-	n.voters, n.progress = voters, updated
+	n.StepDeferredInput()
+	if n.rawNode.Step(proposal) != nil {
+		n.stepped = slices.Delete(n.stepped, len(n.stepped)-len(entries), len(n.stepped))
+	}
 }
 
-// findProgress returns nil unless id is a voter.
-func (n *Node) findProgress(id topology.NodeID) *progress {
-	for index := range n.progress {
-		if n.progress[index].id == id {
-			return &n.progress[index]
+// RaiseTerm makes this voter a follower without a leader or a vote, if term is above the current one.
+func (n *Node) RaiseTerm(term uint64) {
+	n.StepMessage(&Message{Type: MessageType(pb.MsgForgetLeader), Term: term})
+}
+
+// ForgetLeader has an effect only at a follower.
+func (n *Node) ForgetLeader() { n.StepMessage(&Message{Type: MessageType(pb.MsgForgetLeader)}) }
+
+// StartCampaign starts an election for term. Raft declines silently while a voter change is not applied.
+func (n *Node) StartCampaign(term uint64) {
+	n.RaiseTerm(term - 1)
+	_ = n.rawNode.Campaign()
+}
+
+// RaiseCommitIndex tells a follower that its log is committed up to index. leader is the one that it knows, or zero.
+func (n *Node) RaiseCommitIndex(index uint64, leader topology.NodeID) {
+	n.StepMessage(&Message{Type: Heartbeat, From: leader, Term: n.log.HardState.Term, CommitIndex: index})
+}
+
+// Progress is what a leader knows of one follower.
+type Progress struct {
+	Follower              topology.NodeID
+	MatchIndex, NextIndex uint64
+	// A follower that is probed gets one append at a time, and one that replicates gets a stream of them.
+	IsProbed, IsReplicating bool
+}
+
+// VisitFollowers calls visit in the order of the IDs. It omits deferred acknowledgements.
+func (n *Node) VisitFollowers(visit func(Progress)) {
+	n.rawNode.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if follower := topology.NodeID(id); follower != n.id {
+			visit(Progress{follower, p.Match, p.Next, p.State == tracker.StateProbe, p.State == tracker.StateReplicate})
 		}
-	}
-	return nil
+	})
 }
 
-func (n *Node) raiseCommitIndex(index uint64) {
-	if index > n.log.getLastIndex() {
-		panic(fmt.Sprintf("commit index %d exceeds the last index %d", index, n.log.getLastIndex()))
-	}
-	n.hardState.Commit = max(n.hardState.Commit, index)
+// RewindProbe makes the next append to a probed follower start after index.
+func (n *Node) RewindProbe(p Progress, index uint64) {
+	n.StepMessage(&Message{
+		Type: AppendResponse, From: p.Follower, Term: n.log.HardState.Term,
+		IsRejected: true, Position: storage.Position{Index: p.NextIndex - 1}, RejectHint: index,
+	})
 }
 
-// PrefetchState loads what a step or a Ready reads through the node's pointers into the processor's cache.
+// BuildAppend returns an append of the entries after previous, up to the size limit, without a destination or a term.
+func (n *Node) BuildAppend(previous storage.Position) Message {
+	entries := n.log.getAppendEntries(min(previous.Index, n.log.GetLastIndex()), n.log.GetLastIndex(), uint64(n.maxAppendBytes))
+	return Message{Type: Append, Position: previous, Entries: entries, CommitIndex: n.log.HardState.Commit}
+}
+
+// PrefetchState loads the first level of what a step or a Ready reads into the processor's cache.
 func (n *Node) PrefetchState() {
-	if n.role == Leader {
-		cpucache.PrefetchSlice(n.progress)
-		cpucache.PrefetchSlice(n.messages[:min(cap(n.messages), len(n.progress))])
+	cpucache.Prefetch(n.rawNode)
+	cpucache.PrefetchSlice(n.stepped[:min(cap(n.stepped), 1)])
+	if n.stableResponse != nil {
+		cpucache.Prefetch(n.stableResponse)
 	}
 }

@@ -23,7 +23,9 @@ func newTestGroup(t *testing.T) *testGroup {
 	for index := range g.nodes {
 		log := NewRaftLog(storage.LogBase{Position: storage.Position{Term: 1, Index: 1}, Voters: []topology.NodeID{1, 2, 3}})
 		log.HardState = storage.HardState{Term: 1, Commit: 1}
-		g.nodes[index] = NewNode(topology.NodeID(index+1), &log, testAppendBytes)
+		var err error
+		g.nodes[index], err = NewNode(topology.NodeID(index+1), &log, testAppendBytes)
+		require.NoError(t, err)
 	}
 	g.nodes[0].StartCampaign(2)
 	g.deliverMessages()
@@ -35,7 +37,7 @@ func newTestGroup(t *testing.T) *testGroup {
 
 func takeMessages(n *Node) (messages []Message) {
 	for ready, hasOutput := n.TakeReady(nil); hasOutput; ready, hasOutput = n.TakeReady(nil) {
-		messages, _ = n.CompleteWrite(&ready.Responses, append(messages, ready.Messages...))
+		messages, _ = n.CompleteWrite(ready.Responses, append(messages, ready.Messages...))
 	}
 	return messages
 }
@@ -58,7 +60,7 @@ func (g *testGroup) deliverMessages() (count int) {
 
 func (g *testGroup) proposeData(data ...[]byte) (entries []*rangelog.Entry) {
 	for index := range data {
-		proposed, err := rangelog.DecodeEntry(storage.Position{Term: 2, Index: g.nodes[0].log.reported.GetLastIndex() + 1 + uint64(index)}, data[index])
+		proposed, err := rangelog.DecodeEntry(storage.Position{Term: 2, Index: g.nodes[0].log.GetLastIndex() + 1 + uint64(index)}, data[index])
 		require.NoError(g.t, err)
 		entries = append(entries, proposed)
 	}
@@ -81,7 +83,7 @@ func TestCommitIndexTravelsWithNextProposal(t *testing.T) {
 	for index := uint64(3); index < 10; index++ {
 		g.proposeData(buildData(int(index)))
 		require.Equal(t, 4, g.deliverMessages(), "one append and one response for each follower")
-		require.Equal(t, buildData(int(index)), g.nodes[2].log.reported.GetEntry(index).Data)
+		require.Equal(t, buildData(int(index)), g.nodes[2].log.GetEntry(index).Data)
 		g.requireApplied(index - 1)
 	}
 	require.True(t, g.nodes[0].HasDeferredAcks())
@@ -95,7 +97,7 @@ func TestAckThatReleasesEntriesIsNotDeferred(t *testing.T) {
 	entries := g.proposeData(buildData(testAppendBytes), buildData(testAppendBytes), buildData(testAppendBytes))
 	require.GreaterOrEqual(t, g.deliverMessages(), 4*len(entries), "each entry needs its own append")
 	g.requireApplied(5)
-	require.Same(t, entries[2], g.nodes[0].log.reported.GetEntry(5))
+	require.Same(t, entries[2], g.nodes[0].log.GetEntry(5))
 }
 
 func TestDeferredAckPrecedesLaterInput(t *testing.T) {
@@ -104,7 +106,7 @@ func TestDeferredAckPrecedesLaterInput(t *testing.T) {
 	g.deliverMessages()
 	g.nodes[0].RaiseTerm(3)
 	takeMessages(g.nodes[0])
-	require.Equal(t, storage.HardState{Term: 3, Commit: 3}, g.nodes[0].log.reported.HardState)
+	require.Equal(t, storage.HardState{Term: 3, Commit: 3}, g.nodes[0].log.HardState)
 	require.False(t, g.nodes[0].DeferAck(&Message{Type: AppendResponse, From: 2, Term: 3}))
 }
 
@@ -112,11 +114,11 @@ func TestAppendOfReplacedEntryIsNotSent(t *testing.T) {
 	g := newTestGroup(t)
 	g.proposeData(buildData(1))
 	replacement := &rangelog.Entry{Position: storage.Position{Term: 3, Index: 3}}
-	g.nodes[0].StepMessage(&Message{Type: Append, From: 2, To: 1, Term: 3, Position: g.nodes[0].log.reported.GetLast(), Entries: []*rangelog.Entry{replacement}})
+	g.nodes[0].StepMessage(&Message{Type: Append, From: 2, To: 1, Term: 3, Position: g.nodes[0].log.GetLast(), Entries: []*rangelog.Entry{replacement}})
 	for _, m := range takeMessages(g.nodes[0]) {
 		require.Equal(t, AppendResponse, m.Type)
 	}
-	require.Same(t, replacement, g.nodes[0].log.reported.GetEntry(3))
+	require.Same(t, replacement, g.nodes[0].log.GetEntry(3))
 }
 
 func TestDeclinedVoterChangeBecomesEmptyEntry(t *testing.T) {
@@ -124,54 +126,7 @@ func TestDeclinedVoterChangeBecomesEmptyEntry(t *testing.T) {
 	g.proposeData(rangelog.EncodeVoterChange(3, []topology.NodeID{1, 2}), rangelog.EncodeVoterChange(2, []topology.NodeID{1}))
 	g.deliverMessages()
 	for _, n := range g.nodes {
-		require.Equal(t, rangelog.VoterEntry, n.log.reported.GetEntry(3).Kind)
-		require.Equal(t, rangelog.EmptyEntry, n.log.reported.GetEntry(4).Kind)
+		require.Equal(t, rangelog.VoterEntry, n.log.GetEntry(3).Kind)
+		require.Equal(t, rangelog.EmptyEntry, n.log.GetEntry(4).Kind)
 	}
-}
-
-func TestSteadyStateAllocatesNothing(t *testing.T) {
-	const roundCount = 500
-	g := newTestGroup(t)
-	leader, entries := g.nodes[0], make([]*rangelog.Entry, roundCount+1)
-	for index := range entries {
-		entries[index] = &rangelog.Entry{Position: storage.Position{Term: 2, Index: 3 + uint64(index)}, Kind: rangelog.DigestEntry}
-	}
-	var appendBuffer, responseBuffer [2]Message
-	completeWrite := func(n *Node) []Message {
-		ready, _ := n.TakeReady(appendBuffer[:0])
-		responses, _ := n.CompleteWrite(&ready.Responses, responseBuffer[:0])
-		if !leader.DeferAck(&responses[0]) {
-			t.Errorf("the response of node %d is not deferred", n.id)
-		}
-		return ready.Messages
-	}
-	// The growth of the logs is below one allocation in a round.
-	require.Zero(t, testing.AllocsPerRun(roundCount, func() {
-		leader.ProposeEntries(entries[:1])
-		entries = entries[1:]
-		appends := completeWrite(leader)
-		for index := range appends {
-			g.nodes[index+1].StepMessage(&appends[index])
-			completeWrite(g.nodes[index+1])
-		}
-	}))
-	g.requireApplied(2 + roundCount)
-}
-
-func TestAppendsEndAtSizeLimit(t *testing.T) {
-	g := newTestGroup(t)
-	g.proposeData(buildData(testAppendBytes/3), buildData(testAppendBytes/3), buildData(testAppendBytes/3))
-	for _, m := range append(takeMessages(g.nodes[0])[:2], g.nodes[0].BuildAppend(storage.Position{Term: 2, Index: 2})) {
-		require.Len(t, m.Entries, 2)
-	}
-}
-
-func TestInflightBytesPauseAppends(t *testing.T) {
-	g, appendCount := newTestGroup(t), 0
-	data := buildData(maxInflightBytes / 4)
-	for range 6 {
-		g.proposeData(data)
-		appendCount += len(takeMessages(g.nodes[0])) - 1 // One is the leader's own acknowledgement.
-	}
-	require.Equal(t, 2*4, appendCount)
 }

@@ -3,9 +3,11 @@ package consensus
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
-	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // Ready is one batch of Raft's output. The log in memory already has its changes.
@@ -26,158 +28,133 @@ type Ready struct {
 	AppliedVoters []topology.NodeID
 }
 
-// queuedMessage is a Message whose entries are taken from the log at the next Ready.
-type queuedMessage struct {
-	messageType       MessageType
-	to                topology.NodeID
-	term, commitIndex uint64
-	position, last    storage.Position // last is the end of an append.
-	snapshot          *storage.LogBase
-}
-
-func (n *Node) queueMessage(m queuedMessage) {
-	m.term = n.hardState.Term
-	n.messages = append(n.messages, m)
-}
-
-// response is a vote or an answer to an append. It promises something that must be durable first.
-type response struct {
-	messageType      MessageType
-	to               topology.NodeID
-	isRejected       bool
-	term, rejectHint uint64
-	position         storage.Position
-}
-
-// Responses wait for a write.
-type Responses struct {
-	first  response // Zero if there is none. Most writes have one.
-	others []response
-	// The write makes last and the snapshot at snapshotIndex durable. Each is zero if it already is.
-	last                storage.Position
-	snapshotIndex, term uint64
-}
+// Responses are the messages that wait for a write.
+type Responses struct{ messages []*pb.Message }
 
 // IsEmpty reports whether CompleteWrite may be omitted.
-func (r *Responses) IsEmpty() bool {
-	return r.first.to == 0 && r.last.Index == 0 && r.snapshotIndex == 0
-}
-
-func (n *Node) queueResponse(r response) {
-	if r.term = n.hardState.Term; n.responses.first.to == 0 {
-		n.responses.first = r
-	} else {
-		n.responses.others = append(n.responses.others, r)
-	}
-}
+func (r Responses) IsEmpty() bool { return len(r.messages) == 0 }
 
 // TakeReady returns the next batch of output, if any. It appends the messages to buffer.
-func (n *Node) TakeReady(buffer []Message) (ready Ready, hasOutput bool) {
-	previous, applicableIndex := n.log.reported.HardState, n.getApplicableIndex()
-	ready.HasSnapshot = n.log.snapshot != nil
-	ready.HasStatusChange = n.hardState.Term != previous.Term || n.role != n.reportedRole || n.leader != n.reportedLeader
-	ready.NeedsWrite = ready.HasSnapshot || len(n.log.entries) > 0 || n.hardState.Term != previous.Term || n.hardState.Vote != previous.Vote
-	if ready.NeedsWrite || n.hardState != previous || !n.responses.IsEmpty() {
-		ready.Responses = n.takeResponses()
-	} else if !ready.HasStatusChange && len(n.messages) == 0 && applicableIndex <= n.appliedIndex {
+func (n *Node) TakeReady(buffer []Message) (_ Ready, hasOutput bool) {
+	n.stepStableResponse()
+	if !n.rawNode.HasReady() {
+		n.stepped = slices.Delete(n.stepped, 0, len(n.stepped))
 		return Ready{}, false
 	}
-	if ready.HasSnapshot {
-		ready.AppliedVoters = n.voters
+	output := n.rawNode.Ready()
+	ready := n.updateLog(&output)
+	for index, m := range output.Messages {
+		switch m.GetTo() {
+		case raft.None:
+		case raft.LocalAppendThread:
+			ready.Responses = Responses{m.GetResponses()}
+		case raft.LocalApplyThread:
+			n.applyEntries(m, &ready)
+		default:
+			if !isSuperseded(m, output.Messages[index+1:]) {
+				buffer = n.appendMessage(buffer, m)
+			}
+		}
 	}
-	ready.Entries = n.log.reportChanges()
-	n.log.reported.HardState, n.reportedRole, n.reportedLeader = n.hardState, n.role, n.leader
-	ready.Messages = n.takeMessages(buffer)
-	n.applyEntries(applicableIndex, &ready)
 	if len(ready.Entries) > 0 && !ready.HasStatusChange {
-		n.recordRecipients(ready.Messages)
+		n.recordRecipients(buffer)
 	}
-	ready.AppliedIndex = n.appliedIndex
+	ready.Messages, ready.AppliedIndex = buffer, n.appliedIndex
 	return ready, true
 }
 
-func (n *Node) getApplicableIndex() uint64 {
-	if n.log.writtenSnapshotIndex != 0 {
-		return n.appliedIndex
+func (n *Node) updateLog(output *raft.Ready) (ready Ready) {
+	previous, current := n.log.HardState, n.log.HardState
+	if output.HardState != nil {
+		current.Term, current.Vote, current.Commit = output.GetTerm(), topology.NodeID(output.GetVote()), output.GetCommit()
 	}
-	return min(n.hardState.Commit, n.log.durableIndex)
+	if !raft.IsEmptySnap(output.Snapshot) {
+		*n.log = NewRaftLog(buildSnapshotBase(output.Snapshot.GetMetadata()))
+		ready.HasSnapshot, ready.AppliedVoters, n.appliedIndex = true, n.log.BaseVoters, n.log.Base.Index
+	}
+	n.log.HardState = current
+	stepped := n.stepped
+	for _, raftEntry := range output.Entries {
+		if index := slices.IndexFunc(stepped, func(s steppedEntry) bool { return s.matchesEntry(raftEntry) }); index >= 0 {
+			n.log.AppendEntry(stepped[index].decoded)
+			stepped = stepped[index+1:]
+		} else {
+			// Raft creates an empty entry at the start of a term, and in place of a voter change that it declines.
+			n.log.AppendEntry(&rangelog.Entry{Position: getEntryPosition(raftEntry)})
+		}
+	}
+	ready.Entries = n.log.GetEntriesAfter(n.log.GetLastIndex() - uint64(len(output.Entries)))
+	ready.HasStatusChange = output.SoftState != nil || current.Term != previous.Term
+	ready.NeedsWrite = ready.HasSnapshot || len(ready.Entries) > 0 || current.Term != previous.Term || current.Vote != previous.Vote
+	return ready
 }
 
-func (n *Node) takeResponses() Responses {
-	taken := n.responses
-	if n.responses, taken.term = (Responses{}), n.hardState.Term; n.log.getLastIndex() > n.log.durableIndex {
-		taken.last = n.log.getLast()
+func (s steppedEntry) matchesEntry(raftEntry *pb.Entry) bool {
+	if s.raftEntry != nil {
+		return s.raftEntry == raftEntry
 	}
-	if n.log.snapshot != nil {
-		taken.snapshotIndex = n.log.snapshot.Index
-	}
-	return taken
+	return s.decoded.Position == getEntryPosition(raftEntry) && (s.decoded.Kind == rangelog.VoterEntry) == (raftEntry.GetType() != pb.EntryNormal)
 }
 
-// takeMessages drops an append whose entries the log has lost since, as the network could.
-func (n *Node) takeMessages(buffer []Message) []Message {
-	log := n.log.reported
-	for index := range n.messages {
-		queued := &n.messages[index]
-		m := Message{
-			Type: queued.messageType, From: n.id, To: queued.to, Term: queued.term, Position: queued.position, CommitIndex: queued.commitIndex, Snapshot: queued.snapshot,
+func (n *Node) applyEntries(m *pb.Message, ready *Ready) {
+	for _, raftEntry := range m.GetEntries() {
+		n.appliedIndex = raftEntry.GetIndex()
+		if raftEntry.GetType() != pb.EntryNormal {
+			change := n.log.GetEntry(n.appliedIndex).Change
+			n.StepDeferredInput()
+			n.rawNode.ApplyConfChange(buildConfChange(n.log.GetVoters(n.appliedIndex-1), change))
+			ready.AppliedVoters = change.Voters
 		}
-		switch {
-		case m.Type == Snapshot:
-			n.finishOffer(n.findProgress(m.To))
-		case m.Type != Append:
-		case queued.last == m.Position: // A later append to the same follower makes an empty one redundant.
-			if slices.ContainsFunc(n.messages[index+1:], func(later queuedMessage) bool { return later.messageType == Append && later.to == m.To }) {
-				continue
-			}
-		case m.Position.Index < log.Base.Index || !log.HasPosition(queued.last):
-			continue
-		default:
-			m.Entries = log.GetEntries(m.Position.Index, queued.last.Index)
-		}
-		buffer = append(buffer, m)
 	}
-	if n.messages = n.messages[:0]; cap(n.messages) > maxRetainedMessageCount {
-		n.messages = nil
+	for _, response := range m.GetResponses() {
+		n.stepRaft(response)
 	}
-	return buffer
 }
 
-// maxRetainedMessageCount keeps the array of a follower's catch-up from staying with the range.
-const maxRetainedMessageCount = 32
-
-func (n *Node) applyEntries(lastIndex uint64, ready *Ready) {
-	for index := n.appliedIndex + 1; index <= min(lastIndex, n.changeIndex); index++ {
-		if n.log.reported.GetKind(index) != rangelog.VoterEntry {
-			continue
-		}
-		n.StepDeferredInput()
-		ready.AppliedVoters = n.log.reported.GetEntry(index).Change.Voters
-		if n.setVoters(ready.AppliedVoters); n.role == Leader {
-			n.handleVoterChange()
-		}
+func buildConfChange(previous []topology.NodeID, change *rangelog.MembershipChange) pb.ConfChangeI {
+	switch departing, arriving := rangelog.GetSwappedVoters(change.Voters); {
+	case rangelog.IsJoint(previous):
+		return &pb.ConfChangeV2{}
+	case departing != 0:
+		return &pb.ConfChangeV2{Transition: pb.ConfChangeTransitionJointExplicit.Enum(), Changes: []*pb.ConfChangeSingle{
+			{Type: pb.ConfChangeAddNode.Enum(), NodeId: new(uint64(arriving))}, {Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(departing))},
+		}}
 	}
-	n.appliedIndex = max(n.appliedIndex, lastIndex)
+	return &pb.ConfChange{Type: getChangeType(change).Enum(), NodeId: new(uint64(change.ChangedVoter))}
+}
+
+// isSuperseded reports whether m is an empty append that a later append to the same follower makes redundant.
+func isSuperseded(m *pb.Message, laterMessages []*pb.Message) bool {
+	return m.GetType() == pb.MsgApp && len(m.GetEntries()) == 0 &&
+		slices.ContainsFunc(laterMessages, func(later *pb.Message) bool { return later.GetType() == pb.MsgApp && later.GetTo() == m.GetTo() })
+}
+
+// appendMessage takes the entries from the log, since Raft may not have their data. If the log has been truncated or
+// compacted since Raft built the message, that is lost, as it could be in the network.
+func (n *Node) appendMessage(buffer []Message, m *pb.Message) []Message {
+	converted := convertRaftMessage(m)
+	if entries := m.GetEntries(); len(entries) > 0 {
+		if m.GetIndex() < n.log.Base.Index || !n.log.HasPosition(getEntryPosition(entries[len(entries)-1])) {
+			return buffer
+		}
+		converted.Entries = n.log.GetEntries(m.GetIndex(), m.GetIndex()+uint64(len(entries)))
+	}
+	if converted.Type == Snapshot {
+		// The follower accepts it only once it has the keys, so the offer is repeated with each heartbeat.
+		n.rawNode.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+	}
+	return append(buffer, converted)
 }
 
 // CompleteWrite appends the responses to buffer, including those that this voter sends to itself.
-func (n *Node) CompleteWrite(responses *Responses, buffer []Message) (_ []Message, mayHaveOutput bool) {
-	if responses.first.to != 0 {
-		buffer = append(buffer, responses.first.buildMessage(n.id))
+func (n *Node) CompleteWrite(responses Responses, buffer []Message) (_ []Message, mayHaveOutput bool) {
+	for _, response := range responses.messages {
+		if response.GetType() == pb.MsgStorageAppendResp {
+			n.receiveStableResponse(response)
+			mayHaveOutput = n.stableResponse == nil
+		} else {
+			buffer = append(buffer, convertRaftMessage(response))
+		}
 	}
-	for index := range responses.others {
-		buffer = append(buffer, responses.others[index].buildMessage(n.id))
-	}
-	// Across terms, an entry may have been replaced and then appended again by a write that is still in progress.
-	if responses.term == n.hardState.Term && n.log.hasPosition(responses.last) {
-		n.log.durableIndex = max(n.log.durableIndex, responses.last.Index)
-	}
-	if responses.snapshotIndex == n.log.writtenSnapshotIndex {
-		n.log.writtenSnapshotIndex = 0
-	}
-	return buffer, responses.snapshotIndex != 0 || responses.last.Index != 0 && n.appliedIndex < n.log.reported.HardState.Commit
-}
-
-func (r *response) buildMessage(from topology.NodeID) Message {
-	return Message{Type: r.messageType, From: from, To: r.to, Term: r.term, IsRejected: r.isRejected, Position: r.position, RejectHint: r.rejectHint}
+	return buffer, mayHaveOutput
 }

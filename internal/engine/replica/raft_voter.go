@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
@@ -61,8 +62,12 @@ func (r *replica) createVoter(epoch lineage.Epoch, logState recovery.State) *vot
 
 func (v *voter) startRaft() {
 	r, e := v.replica, v.replica.engine
-	v.raft = consensus.NewNode(e.self.id, &v.log, e.options.MaxBatchBytes)
-	v.recovery, v.appliedIndex, v.appliedVoters = nil, v.log.Base.Index, v.log.BaseVoters
+	node, err := consensus.NewNode(e.self.id, &v.log, e.options.MaxBatchBytes)
+	if err != nil {
+		e.options.Host.Fail(fmt.Errorf("start Raft for range %d: %w", r.id, err))
+		return
+	}
+	v.raft, v.recovery, v.appliedIndex, v.appliedVoters = node, nil, v.log.Base.Index, v.log.BaseVoters
 	v.election.roleTerm = v.getTerm()
 	r.setBlockage(recovery.Blockage{})
 	v.coverSubscribers()
@@ -192,10 +197,10 @@ func (v *voter) queueLogWrite(ready *consensus.Ready) {
 		appended = last
 	}
 	responses := ready.Responses
-	v.replica.engine.queueLogUpdate(update, func() { v.completeLogWrite(&responses, appended) })
+	v.replica.engine.queueLogUpdate(update, func() { v.completeLogWrite(responses, appended) })
 }
 
-func (v *voter) completeLogWrite(responses *consensus.Responses, appended storage.Position) {
+func (v *voter) completeLogWrite(responses consensus.Responses, appended storage.Position) {
 	if v.raft == nil {
 		return
 	}

@@ -316,7 +316,7 @@ var mutations = []mutation{
 	{"r8-no-wait-for-leases", "engine/replica/recovery_resumption.go", "(order.receivedAt) < delay", "(order.receivedAt) < 0*delay"},
 
 	{"r7-raft-snapshot-before-keys", "engine/replica/raft_message.go", "if !r.hasDurablePosition(", "if false && !r.hasDurablePosition("},
-	{"r7-snapshot-before-addition-ignored", "core/consensus/follower.go", "base.Index > n.hardState.Commit {", "base.Index > n.hardState.Commit && slices.Contains(base.Voters, n.id) {"},
+	{"r7-snapshot-before-addition-ignored", "core/consensus/node.go", "built.Snapshot.Metadata.ConfState.Learners = []uint64{uint64(n.id)}", ""},
 	{"r7-snapshot-before-addition-starts-recovery", "engine/replica/raft_message.go", "r.raiseReleasedIndex(m.Snapshot.Index)",
 		"if !slices.Contains(m.Snapshot.Voters, e.self.id) {\nv.markLogLost()\nreturn\n}\nr.raiseReleasedIndex(m.Snapshot.Index)"},
 	{"r7-shared-vote-counts-twice", "core/lease/holder.go", " && !isOmitted[index]", ""},
