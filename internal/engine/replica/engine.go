@@ -353,7 +353,7 @@ func (e *Engine) flush() {
 	if len(e.scheduler.batchedVoters) > 0 {
 		e.flushDueAt = min(e.flushDueAt, e.scheduler.visibility.GetNextBatchTime())
 	}
-	e.leases.acknowledger.isDue = e.takeFlushTime(&e.leases.acknowledger.flushDueAt, e.clock.now == e.lastTickAt)
+	e.selectDueAcknowledgements()
 	for _, p := range e.peerList {
 		e.flushPeer(p)
 	}

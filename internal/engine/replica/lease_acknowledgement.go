@@ -1,12 +1,13 @@
 package replica
 
 import (
+	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/message"
 )
 
 // The voters should all release an entry on time, or all postpone it (rule R9). If they disagree, a read needs the
-// promises of the farthest ones. So a holder sends its acknowledgements to all voters in the same flush.
+// promises of the farthest ones. So a holder sends an acknowledgement to all voters of its range in the same flush.
 
 // acknowledger is the node-level state of the acknowledgements (rule R3).
 type acknowledger struct {
@@ -14,8 +15,63 @@ type acknowledger struct {
 	pendingReplica  *replica
 	pendingSchedule rangelog.Schedule
 
+	groups    []acknowledgementGroup // Since the last renewal.
+	areAllDue bool                   // In the current flush.
+}
+
+// acknowledgementGroup is a set of voters that get their acknowledgements in the same flush. Voters that share a range are
+// in one group, so a deadline causes no message to the voters of unrelated ranges.
+type acknowledgementGroup struct {
 	flushDueAt flushTime
 	isDue      bool // In the current flush.
+}
+
+// groupNumber is one more than an index in acknowledger.groups, or zero for no group.
+type groupNumber int
+
+// mergeGroups returns a group that has all voters of r, of which there must be one.
+func (r *replica) mergeGroups() *acknowledgementGroup {
+	e, state := r.engine, &r.engine.leases.acknowledger
+	first := r.voterSubscriptions[0].peer
+	if first.acknowledgementGroup == 0 {
+		state.groups = append(state.groups, acknowledgementGroup{})
+		first.acknowledgementGroup = groupNumber(len(state.groups))
+	}
+	merged := &state.groups[first.acknowledgementGroup-1]
+	for index := range r.voterSubscriptions {
+		voter := r.voterSubscriptions[index].peer
+		if number := voter.acknowledgementGroup; number != 0 && number != first.acknowledgementGroup {
+			if dueAt := state.groups[number-1].flushDueAt; dueAt != 0 {
+				e.requireArrival(&merged.flushDueAt, clock.Instant(dueAt), 0)
+			}
+			for _, p := range e.peerList {
+				if p.acknowledgementGroup == number {
+					p.acknowledgementGroup = first.acknowledgementGroup
+				}
+			}
+		}
+		voter.acknowledgementGroup = first.acknowledgementGroup
+	}
+	return merged
+}
+
+// selectDueAcknowledgements precedes the messages of a flush. That of a tick renews every stream, which ends the groups.
+func (e *Engine) selectDueAcknowledgements() {
+	state := &e.leases.acknowledger
+	if state.areAllDue = e.clock.now == e.lastTickAt; state.areAllDue {
+		state.groups = state.groups[:0]
+		for _, p := range e.peerList {
+			p.acknowledgementGroup = 0
+		}
+	}
+	for index := range state.groups {
+		state.groups[index].isDue = e.takeFlushTime(&state.groups[index].flushDueAt, false)
+	}
+}
+
+// hasDueAcknowledgements reports whether the current flush sends those for p.
+func (a *acknowledger) hasDueAcknowledgements(p *peer) bool {
+	return a.areAllDue || p.acknowledgementGroup != 0 && a.groups[p.acknowledgementGroup-1].isDue
 }
 
 // acknowledgeIntent notes that this holder knows of announced and of every earlier entry in its log. It reports false if it
@@ -69,6 +125,10 @@ func (e *Engine) writeAcknowledgement() {
 		return
 	}
 	e.leases.acknowledger.pendingReplica = nil
+	if len(r.voterSubscriptions) == 0 {
+		return
+	}
+	group := r.mergeGroups()
 	var scratch [32]byte
 	record := message.Acknowledge(r.state.Acknowledged).AppendTo(scratch[:0], r.id)
 	for index := range r.voterSubscriptions {
@@ -79,6 +139,6 @@ func (e *Engine) writeAcknowledgement() {
 		if e.leases.acknowledger.pendingSchedule.VisibleAt != 0 && r.voter == nil && p != r.leaderHint && e.clock.now.Add(p.roundTrip.GetEstimate()/2+e.flushInterval) > arrivalAt {
 			e.allowEarlyFlush()
 		}
-		e.requireArrival(&e.leases.acknowledger.flushDueAt, arrivalAt, p.roundTrip.GetEstimate())
+		e.requireArrival(&group.flushDueAt, arrivalAt, p.roundTrip.GetEstimate())
 	}
 }

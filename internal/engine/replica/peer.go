@@ -29,6 +29,7 @@ type peer struct {
 
 	// The peer as a voter, or as a target of forwarded commands.
 	holderStream         *holderStream
+	acknowledgementGroup groupNumber
 	subscribedRangeCount int           // The number of ranges to which this node subscribes there.
 	neededUntil          clock.Instant // Keeps the stream open, for liveness, without a subscription.
 	replyTimes           lease.ReplyTimes
@@ -184,7 +185,7 @@ func (e *Engine) keepConnected(p *peer, sequence uint64, channels ...transport.C
 }
 
 func (e *Engine) flushPeer(p *peer) {
-	if s := p.holderStream; s != nil && e.takeFlushTime(&s.flushDueAt, s.needsRenewal || e.leases.acknowledger.isDue || p == e.self) {
+	if s := p.holderStream; s != nil && e.takeFlushTime(&s.flushDueAt, s.needsRenewal || e.leases.acknowledger.hasDueAcknowledgements(p) || p == e.self) {
 		e.sendLeaseRequest(p)
 	}
 	e.sendOutbox(p, transport.RaftChannel)

@@ -8,6 +8,9 @@ var unitMutations = map[string][]mutation{
 	"TestVotersOfTheFileDoNotRuleOutServingStandbys": {
 		{"r12-destroyed-standbys-not-counted", "cluster/forcedrecovery/unfenced_voters.go", "countCommonNodes(silent, destroyed) == 0", "true"},
 	},
+	"TestAcknowledgementsAreDueTogetherOnlyAtVotersThatShareRanges": {
+		{"r9-acknowledgement-groups-not-merged", "engine/replica/lease_acknowledgement.go", "if p.acknowledgementGroup == number {", "if false {"},
+	},
 	"TestEachLogBatchReportsItsOwnGrantAges": {
 		{"r3-ages-of-earlier-batch", "engine/replica/lease_release.go", "p.grantAgesBatch != e.logWriter.GetFinishedBatchCount() || ", ""},
 	},
