@@ -332,7 +332,7 @@ func (e *Engine) Advance() time.Duration {
 // flush steps the voters and sends everything that has accumulated. Flushes are at least flushInterval apart,
 // so the number of system calls and fsyncs does not grow with the load.
 func (e *Engine) flush() {
-	e.lastFlushAt, e.nextFlushAt = e.clock.now, e.clock.now.Add(e.flushInterval)
+	e.lastFlushAt, e.nextFlushAt = e.clock.now, e.getNextFlushTime()
 	e.admitDueWrites()
 	e.openBatch()
 	voters := e.dirtyVoters
@@ -366,7 +366,7 @@ func (e *Engine) runTick() {
 	stall := max(e.clock.now.Sub(e.lastTickAt)-2*interval, 0)
 	elapsed := e.clock.now.Sub(e.lastTickAt)
 	e.measurePause(elapsed)
-	e.lastTickAt, e.nextTickAt = e.clock.now, e.clock.now.Add(interval)
+	e.lastTickAt, e.nextTickAt = e.clock.now, e.getNextTickTime(interval)
 	e.flushDueAt = e.clock.now
 	e.allowEarlyFlush()
 	if stall > e.timing.GetSilenceTimeout() {

@@ -30,7 +30,7 @@ type flushTime clock.Instant
 func (e *Engine) requireArrival(dueAt *flushTime, arrivalAt clock.Instant, roundTrip time.Duration) {
 	sendAt := max(arrivalAt.Add(-roundTrip/2), e.clock.now)
 	if *dueAt == 0 || sendAt < clock.Instant(*dueAt) {
-		*dueAt, e.flushDueAt = flushTime(sendAt), min(e.flushDueAt, sendAt)
+		*dueAt, e.flushDueAt = flushTime(sendAt), min(e.flushDueAt, e.alignFlushTime(sendAt))
 	}
 }
 
@@ -41,10 +41,39 @@ func (e *Engine) requestFlush() { e.flushDueAt = min(e.flushDueAt, e.clock.now) 
 func (e *Engine) takeFlushTime(dueAt *flushTime, isSentAnyway bool) bool {
 	if sendAt := clock.Instant(*dueAt); !isSentAnyway && (sendAt == 0 || sendAt >= e.nextFlushAt) {
 		if sendAt != 0 {
-			e.flushDueAt = min(e.flushDueAt, sendAt)
+			e.flushDueAt = min(e.flushDueAt, e.alignFlushTime(sendAt))
 		}
 		return false
 	}
 	*dueAt = 0
 	return true
+}
+
+// The shards of a node have the same peers. They tick and flush at the same times, so that their messages share packets.
+
+// getNextTickTime returns a time that is at most interval ahead.
+func (e *Engine) getNextTickTime(interval time.Duration) clock.Instant {
+	if e.options.Shard.Count <= 1 {
+		return e.clock.now.Add(interval)
+	}
+	// The phase moves against whole milliseconds, so that the polls of a peer delay only some of the clock exchanges.
+	period := interval - interval/128
+	phase := time.Duration(uint64(e.options.NodeID) * phaseMultiplier % uint64(period))
+	return e.clock.now.Add(period - (time.Duration(e.clock.now)+phase)%period)
+}
+
+// phaseMultiplier spreads the ticks of nodes that share a machine, and so a clock.
+const phaseMultiplier = 0x9e3779b97f4a7c15
+
+// alignFlushTime returns the last time up to at that is a multiple of the flush interval before the next tick.
+func (e *Engine) alignFlushTime(at clock.Instant) clock.Instant {
+	if e.options.Shard.Count <= 1 || at >= e.nextTickAt {
+		return at
+	}
+	return e.nextTickAt.Add(-(e.nextTickAt.Sub(at) + e.flushInterval - 1).Truncate(e.flushInterval))
+}
+
+// getNextFlushTime returns the earliest time of the flush after the current one, at most a flush interval ahead.
+func (e *Engine) getNextFlushTime() clock.Instant {
+	return e.alignFlushTime(e.clock.now.Add(e.flushInterval))
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/bufferpool"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/network/transport/datagram"
 )
 
@@ -71,7 +72,7 @@ func (l *link) usesDatagrams(route *route) bool {
 	return !route.isLocalSite && slices.Contains(l.transport.options.DatagramChannels, l.channel)
 }
 
-func (l *link) sendMessage(prefix, payload []byte) {
+func (l *link) sendMessage(shard topology.Shard, prefix, payload []byte) {
 	if l.peer.route.Load() == nil {
 		return
 	}
@@ -89,7 +90,7 @@ func (l *link) sendMessage(prefix, payload []byte) {
 		l.flushWithoutBlocking(maxInlineBytes)
 		l.peer.mutex.Unlock()
 	case l.payloadBytes.Load() <= maxFlusherBytes:
-		l.transport.flusher.requestFlush(l)
+		l.transport.flusher.requestFlush(l, shard, message.queuedAt)
 	default:
 		l.signalWriter()
 	}

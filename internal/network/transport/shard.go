@@ -11,30 +11,30 @@ const keyspaceTagBase = firstShardTag + topology.MaxShardCount
 
 // shardNetwork carries the messages of one shard on the node's connections.
 type shardNetwork struct {
-	transport  *Transport
-	tag        []byte
-	shardCount int
+	transport *Transport
+	tag       []byte
+	shard     topology.Shard // As in sendParts.
 }
 
 // GetShardNetwork returns the network of one shard. The receiver's Handler must call RemoveShardTag.
 func (t *Transport) GetShardNetwork(shard topology.Shard) Network {
 	if shard.Keyspace != topology.GlobalKeyspace {
-		return &shardNetwork{t, []byte{keyspaceTagBase + byte(shard.Keyspace)}, 1}
+		return &shardNetwork{t, []byte{keyspaceTagBase + byte(shard.Keyspace)}, topology.Shard{}}
 	}
 	if shard.Count <= 1 {
 		return t
 	}
-	return &shardNetwork{t, []byte{byte(firstShardTag + shard.Index)}, shard.Count}
+	return &shardNetwork{t, []byte{byte(firstShardTag + shard.Index)}, shard}
 }
 
 // Send implements Network.
 func (n *shardNetwork) Send(peer topology.NodeID, channel Channel, payload []byte) {
-	n.transport.sendParts(peer, channel, n.tag, payload)
+	n.transport.sendParts(peer, channel, n.shard, n.tag, payload)
 }
 
 // GetQueuedBytes implements Network. It returns an equal share, as each shard has of the memory budget.
 func (n *shardNetwork) GetQueuedBytes(peer topology.NodeID, channel Channel) int {
-	return n.transport.GetQueuedBytes(peer, channel) / n.shardCount
+	return n.transport.GetQueuedBytes(peer, channel) / max(n.shard.Count, 1)
 }
 
 // RemoveShardTag returns the index in Cluster.ListShards(shardCount) of the shard that a payload is for, and the message. isTagged is

@@ -123,7 +123,7 @@ type Transport struct {
 
 	sendMemory, receiveMemory memoryBudget
 	inlineLimiter             inlineLimiter
-	flusher                   flusher
+	flusher                   *flusher
 
 	sessions         sync.Map // From datagram.SessionID to *datagramSession.
 	streamRate       datagram.StreamRate
@@ -172,8 +172,8 @@ func Listen(options Options) (*Transport, error) {
 		scheduler:    scheduler,
 		incarnation:  rand.Uint64(),
 		startedAt:    time.Now(),
-		flusher:      flusher{hasLinks: make(chan struct{}, 1)},
 	}
+	t.flusher = newFlusher(scheduler, t.hasDistantPeer)
 	t.timeouts.probe, t.timeouts.fallback = 4*time.Second, 300*time.Millisecond
 	t.timeouts.receipt = computeReceiptTimeout(options.LeasePeriod)
 	t.sendMemory.limitBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
@@ -201,18 +201,18 @@ func (t *Transport) GetAddress() string { return t.listener.Addr().String() }
 
 // Send implements Network. It drops a message to a node that is not in the cluster.
 func (t *Transport) Send(peer topology.NodeID, channel Channel, payload []byte) {
-	t.sendParts(peer, channel, nil, payload)
+	t.sendParts(peer, channel, topology.Shard{}, nil, payload)
 }
 
-// sendParts sends the concatenation of prefix and payload.
-func (t *Transport) sendParts(peer topology.NodeID, channel Channel, prefix, payload []byte) {
+// sendParts sends the concatenation of prefix and payload. shard is zero unless it is one of several of the global keyspace.
+func (t *Transport) sendParts(peer topology.NodeID, channel Channel, shard topology.Shard, prefix, payload []byte) {
 	if len(prefix)+len(payload) > MaxMessageSize {
 		t.logRateLimited(&t.sendLog, "dropped a message above the size limit",
 			"peer", peer, "channel", channel, "size", len(payload), "limit", MaxMessageSize)
 		return
 	}
 	if state := t.membership.Load().peers[peer]; state != nil {
-		state.links[channel].sendMessage(prefix, payload)
+		state.links[channel].sendMessage(shard, prefix, payload)
 	}
 }
 
