@@ -4,10 +4,14 @@ import (
 	"context"
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/leasekv/leasekv/internal/base/timer"
 	"github.com/leasekv/leasekv/internal/network/peersocket"
 )
+
+// maxHiddenDelay bounds the time between two polls of the sockets. Longer ones would save few wake-ups.
+const maxHiddenDelay = 10 * time.Millisecond
 
 // emulatedNetwork applies the paths of an Emulator to the traffic between a node and other sites.
 type emulatedNetwork struct {
@@ -15,14 +19,16 @@ type emulatedNetwork struct {
 	underlying   peersocket.Network
 	scheduler    *timer.Scheduler
 	packetQueues map[string]*socketQueues // By remote site. Immutable.
+	hiddenDelay  time.Duration
 }
 
 type socketQueues [peersocket.SocketCount]struct{ outbound, inbound packetQueue }
 
 // WrapNetwork returns underlying with the delays and faults of e. Sharing the transport's scheduler saves wake-ups.
 func (e *Emulator) WrapNetwork(underlying peersocket.Network, scheduler *timer.Scheduler) peersocket.Network {
-	network := &emulatedNetwork{emulator: e, underlying: underlying, scheduler: scheduler, packetQueues: map[string]*socketQueues{}}
-	for site := range *e.paths.Load() {
+	network := &emulatedNetwork{emulator: e, underlying: underlying, scheduler: scheduler, packetQueues: map[string]*socketQueues{}, hiddenDelay: maxHiddenDelay}
+	for site, path := range *e.paths.Load() {
+		network.hiddenDelay = min(network.hiddenDelay, path.InboundPropagation/2)
 		queues := new(socketQueues)
 		for index := range queues {
 			for _, queue := range []*packetQueue{&queues[index].outbound, &queues[index].inbound} {
@@ -58,9 +64,12 @@ func (n *emulatedNetwork) WritePackets(site string, batch peersocket.PacketBatch
 // DeliverPackets implements peersocket.Network.
 func (n *emulatedNetwork) DeliverPackets(site string, batch peersocket.PacketBatch, receiver peersocket.PacketReceiver) {
 	if delay := n.emulator.GetPath(site).InboundPropagation; delay > 0 {
-		// The wait for a poll is not added: the scheduler rounds the due time up by as much.
-		n.packetQueues[site][batch.SocketIndex].inbound.addInboundBatch(batch, delay-min(batch.Age, 2*peersocket.PollInterval), receiver)
+		// The wait for a poll is part of the delay. The scheduler rounds the due time up as a poll of a real network would.
+		n.packetQueues[site][batch.SocketIndex].inbound.addInboundBatch(batch, delay-min(batch.Age, n.hiddenDelay+2*peersocket.PollInterval), receiver)
 	} else {
 		n.underlying.DeliverPackets(site, batch, receiver)
 	}
 }
+
+// GetHiddenDelay implements peersocket.Network. A packet would otherwise wake its node twice: at its arrival, and after its delay.
+func (n *emulatedNetwork) GetHiddenDelay() time.Duration { return n.hiddenDelay }

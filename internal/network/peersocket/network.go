@@ -18,6 +18,8 @@ type Network interface {
 	WritePackets(site string, batch PacketBatch) (exceedsMTU bool, err error)
 	// DeliverPackets passes a batch that has arrived from site to receiver. It does not retain batch.
 	DeliverPackets(site string, batch PacketBatch, receiver PacketReceiver)
+	// GetHiddenDelay returns the time for which a packet can wait in its socket without reaching its receiver any later.
+	GetHiddenDelay() time.Duration
 }
 
 // PacketReceiver neither blocks nor retains batch, whose Address is the source.
@@ -86,3 +88,6 @@ func (n SystemNetwork) WritePackets(_ string, batch PacketBatch) (exceedsMTU boo
 func (SystemNetwork) DeliverPackets(_ string, batch PacketBatch, receiver PacketReceiver) {
 	receiver(batch)
 }
+
+// GetHiddenDelay implements Network.
+func (SystemNetwork) GetHiddenDelay() time.Duration { return 0 }

@@ -22,16 +22,16 @@ const (
 	SocketIndexMask = 7
 )
 
-// PollInterval is the longest time for which a packet waits in a polled socket: the resolution of a timer.Scheduler.
+// PollInterval is the least time between two polls of the sockets: the resolution of a timer.Scheduler.
 const PollInterval = time.Millisecond
 
 // ReadOptions configures UDP.ReadUntilClosed.
 type ReadOptions struct {
 	// Receive gets batches without a SocketIndex. The calls for different sockets may be concurrent.
 	Receive PacketReceiver
-	// Scheduler runs the polls, and AllowsPolling reports whether their delay is acceptable.
-	Scheduler     *timer.Scheduler
-	AllowsPolling func() bool
+	// Scheduler runs the polls. GetPollInterval returns the acceptable time between two: zero, or at least PollInterval.
+	Scheduler       *timer.Scheduler
+	GetPollInterval func() time.Duration
 }
 
 // BindPort binds the same port for TCP and UDP. For port 0 it repeats until the kernel's choice is free for both.

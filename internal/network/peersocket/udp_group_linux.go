@@ -17,6 +17,8 @@ const packetBufferSize = 16 << 20
 type UDP struct {
 	sockets   []*udpSocket
 	readiness *readiness
+	// readBufferSize is what the kernel has granted to each socket at first.
+	readBufferSize int32
 }
 
 // socketSelector is the classic BPF program that returns the SocketIndex of a packet.
@@ -37,6 +39,7 @@ func listenUDP(address *net.UDPAddr) (*UDP, error) {
 			return nil, errors.Join(err, group.Close())
 		}
 	}
+	readSocketOption(group.sockets[0].raw, unix.SOL_SOCKET, unix.SO_RCVBUF, &group.readBufferSize)
 	return group, group.sockets[0].raw.Control(func(descriptor uintptr) {
 		// The program only affects speed, so a refusal is ignored: every reader accepts every packet.
 		_ = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF,

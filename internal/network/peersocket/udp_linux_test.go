@@ -53,7 +53,7 @@ func TestPrioritySocketReceivesWhileOthersOverflow(t *testing.T) {
 		require.NotZero(t, group.sockets[index].getDropCount())
 	}
 	received := make(chan SocketIndex)
-	go group.ReadUntilClosed(ReadOptions{Scheduler: group.scheduler, AllowsPolling: func() bool { return false }, Receive: func(batch PacketBatch) {
+	go group.ReadUntilClosed(ReadOptions{Scheduler: group.scheduler, GetPollInterval: func() time.Duration { return 0 }, Receive: func(batch PacketBatch) {
 		if t.Context().Err() == nil {
 			received <- SocketIndex(batch.Packets[0])
 		}
@@ -68,12 +68,13 @@ func TestPrioritySocketReceivesWhileOthersOverflow(t *testing.T) {
 
 func TestPollsKeepTheOrderOfEachSocket(t *testing.T) {
 	group := newTestGroup(t)
+	group.readBufferSize = maxArrivalBytes
 	go group.scheduler.RunUntilStopped()
 	var received [SocketCount]chan byte
 	for index := range received {
 		received[index] = make(chan byte, 256)
 	}
-	go group.ReadUntilClosed(ReadOptions{Scheduler: group.scheduler, AllowsPolling: func() bool { return true }, Receive: func(batch PacketBatch) {
+	go group.ReadUntilClosed(ReadOptions{Scheduler: group.scheduler, GetPollInterval: func() time.Duration { return PollInterval }, Receive: func(batch PacketBatch) {
 		received[batch.Packets[0]] <- batch.Packets[1]
 	}})
 	// The bursts cover single wake-ups, polls and the workers, and the pauses end the polls.
@@ -93,11 +94,16 @@ func TestPollsKeepTheOrderOfEachSocket(t *testing.T) {
 }
 
 func TestFrequentPacketsArePolledUntilTheSocketIsEmpty(t *testing.T) {
-	for _, allowsPolling := range []bool{false, true} {
-		group := newTestGroup(t)
+	for _, row := range []struct {
+		interval      time.Duration
+		bufferSize    int32
+		allowsPolling bool
+	}{{0, maxArrivalBytes, false}, {PollInterval, maxArrivalBytes - 1, false}, {PollInterval, maxArrivalBytes, true}} {
+		group, allowsPolling := newTestGroup(t), row.allowsPolling
+		group.readBufferSize = row.bufferSize
 		packetCount := 0
 		reader := newPacketReader(group.UDP, ReadOptions{
-			Scheduler: group.scheduler, AllowsPolling: func() bool { return allowsPolling }, Receive: func(PacketBatch) { packetCount++ },
+			Scheduler: group.scheduler, GetPollInterval: func() time.Duration { return row.interval }, Receive: func(PacketBatch) { packetCount++ },
 		})
 		reader.handleSockets(1 << PrioritySocket)
 		require.False(t, reader.isPolling, "after one wake-up")

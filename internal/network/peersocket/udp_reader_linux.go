@@ -21,6 +21,10 @@ const (
 	priorityCostFactor = 4
 )
 
+// maxArrivalBytes is the receive buffer that each PollInterval between two polls needs: twice what 8 Gbit/s deliver, because the
+// kernel charges its overhead too. With a smaller buffer, a burst would be dropped.
+const maxArrivalBytes = 2 << 20
+
 // socketSet has bit i set for the socket with index i.
 type socketSet uint8
 
@@ -77,7 +81,7 @@ func (r *readiness) runUntilClosed(handleSockets func(socketSet)) {
 }
 
 // packetReader reads all sockets of a UDP. A packet wakes it while packets are rare. Once two wake-ups are less than
-// PollInterval apart it polls at that interval instead, until a poll finds nothing (journal/message-cost.md).
+// the poll interval apart it polls at that interval instead, until a poll finds nothing (journal/message-cost.md).
 type packetReader struct {
 	ReadOptions
 	group    *UDP
@@ -93,7 +97,7 @@ type packetReader struct {
 }
 
 func newPacketReader(group *UDP, options ReadOptions) *packetReader {
-	r := &packetReader{ReadOptions: options, group: group, lastWakeAt: -PollInterval}
+	r := &packetReader{ReadOptions: options, group: group, lastWakeAt: -time.Hour}
 	r.pollTask.Run = r.pollSockets
 	for index := range r.backlogs {
 		r.backlogs[index] = make(chan struct{}, 1)
@@ -122,7 +126,7 @@ func (r *packetReader) handleSockets(readable socketSet) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := r.Scheduler.GetTime()
-	isFrequent := now-r.lastWakeAt < PollInterval
+	isFrequent := now-r.lastWakeAt < r.getInterval()
 	r.lastWakeAt, r.disarmed = now, r.disarmed|readable
 	if r.readSockets(readable); !r.isPolling {
 		r.awaitPackets(isFrequent)
@@ -135,11 +139,17 @@ func (r *packetReader) pollSockets() {
 	r.awaitPackets(r.readSockets(r.disarmed))
 }
 
+// getInterval returns zero if the packets must not be polled.
+func (r *packetReader) getInterval() time.Duration {
+	return min(r.GetPollInterval(), time.Duration(r.group.readBufferSize/maxArrivalBytes)*PollInterval)
+}
+
 // The methods below, except runWorker, require the mutex.
 
 func (r *packetReader) awaitPackets(isFrequent bool) {
-	if r.isPolling = isFrequent && r.disarmed != 0 && r.AllowsPolling(); r.isPolling {
-		r.Scheduler.ScheduleTask(&r.pollTask, r.Scheduler.GetTime()+1) // The scheduler rounds it up to its next expiry.
+	interval := r.getInterval()
+	if r.isPolling = isFrequent && r.disarmed != 0 && interval > 0; r.isPolling {
+		r.Scheduler.ScheduleTask(&r.pollTask, r.Scheduler.GetTime()+interval-PollInterval+1) // The scheduler rounds it up to its next expiry.
 		return
 	}
 	for _, s := range r.group.sockets {

@@ -138,12 +138,19 @@ func (t *Transport) findSession(packets []byte, packetSize int) (*datagramSessio
 // readPackets passes the received packets through the network until packetSocket is closed.
 func (t *Transport) readPackets() {
 	receiver := t.receiveBatch // A method value allocates.
-	t.packetSocket.ReadUntilClosed(peersocket.ReadOptions{Scheduler: t.scheduler, AllowsPolling: t.hasDistantPeer, Receive: func(batch peersocket.PacketBatch) {
+	t.packetSocket.ReadUntilClosed(peersocket.ReadOptions{Scheduler: t.scheduler, GetPollInterval: t.getPollInterval, Receive: func(batch peersocket.PacketBatch) {
 		if session, packets := t.findSession(batch.Packets, batch.PacketSize); session != nil {
 			batch.Packets, batch.SocketIndex = packets, getSocketIndex(session.id)
 			t.network.DeliverPackets(session.route.site, batch, receiver)
 		}
 	}})
+}
+
+func (t *Transport) getPollInterval() time.Duration {
+	if t.hasDistantPeer() {
+		return max(t.network.GetHiddenDelay(), peersocket.PollInterval)
+	}
+	return 0
 }
 
 // hasDistantPeer reports whether a stream with a round trip of minDistantRoundTrip has recently been in use.
