@@ -99,7 +99,7 @@ func (p *process) sendToShard(shardIndex int, peer topology.NodeID, channel tran
 	}
 	l := s.getLink(from, to)
 	l.sentBytes += len(payload)
-	deliveryAt := s.now + l.latency + s.drawDuration(0, min(s.jitter, l.latency))
+	deliveryAt := max(s.now, from.packetsStalledUntil) + l.latency + s.drawDuration(0, min(s.jitter, l.latency))
 	if queueDelay := max(from.uplink.addBytes(s.now, len(payload)), to.downlink.addBytes(s.now, len(payload))); channel != transport.LeaseChannel {
 		deliveryAt += queueDelay // The real streams keep their backlog at the sender, where lease messages pass it.
 	}
@@ -125,7 +125,7 @@ func (p *process) sendToShard(shardIndex int, peer topology.NodeID, channel tran
 		payload = extendRecords(payload)
 	}
 	payload, sentAt := bytes.Clone(payload), s.now
-	s.schedule(deliveryAt-s.now, func() {
+	s.scheduleDelivery(to, deliveryAt, func() {
 		if sentAt < from.messagesLostUntil {
 			return
 		}

@@ -34,6 +34,7 @@ type node struct {
 	// schedulingDelay is only reported to the engine.
 	schedulingDelay time.Duration
 	stealShare      float64 // Set by stealCPUTime.
+	packetStall
 	// backups are copies of the disk, and formerHosts the disks that the node has left when it moved.
 	backups, formerHosts []archivedDisk
 

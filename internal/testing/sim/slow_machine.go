@@ -49,16 +49,56 @@ func (p *process) consumeCPU(cost time.Duration) time.Duration {
 
 // stealCPUTime stalls the node for share of duration, as a busy hypervisor does. Most stalls are short.
 func (s *simulation) stealCPUTime(target *node, share float64, duration time.Duration) {
+	s.stealCPUTimeInBursts(target, share, 150*time.Millisecond, duration)
+}
+
+func (s *simulation) stealCPUTimeInBursts(target *node, share float64, maxStall, duration time.Duration) {
 	target.stealShare, target.schedulingDelay = share, time.Duration(share*float64(20*time.Millisecond))
+	s.scheduleStalls(share, maxStall, duration, func(stall time.Duration) {
+		if target.process != nil {
+			s.pauseProcess(target.process, stall)
+			target.process.cpuTime += stall // That of its other threads.
+		}
+	})
+	s.schedule(duration, func() { target.stealShare, target.schedulingDelay = 0, 0 })
+}
+
+// scheduleStalls calls startStall for stalls that take share of duration.
+func (s *simulation) scheduleStalls(share float64, maxStall, duration time.Duration, startStall func(time.Duration)) {
 	for start := time.Duration(0); start < duration; {
-		stall := s.drawLogDuration(2*time.Millisecond, 150*time.Millisecond)
-		s.schedule(start, func() {
-			if target.process != nil {
-				s.pauseProcess(target.process, stall)
-				target.process.cpuTime += stall // That of its other threads.
-			}
-		})
+		stall := s.drawLogDuration(2*time.Millisecond, maxStall)
+		s.schedule(start, func() { startStall(stall) })
 		start += stall + s.drawDuration(0, time.Duration(2*float64(stall)*(1-share)/share))
 	}
-	s.schedule(duration, func() { target.stealShare, target.schedulingDelay = 0, 0 })
+}
+
+// packetStall delays the messages from and to a node whose process runs, because another CPU handles its packets.
+type packetStall struct {
+	packetsStalledUntil time.Duration
+	stalledDeliveries   []func()
+}
+
+// stallPackets is stealCPUTimeInBursts for the CPU that handles the node's packets.
+func (s *simulation) stallPackets(target *node, share float64, maxStall, duration time.Duration) {
+	s.scheduleStalls(share, maxStall, duration, func(stall time.Duration) {
+		target.packetsStalledUntil = s.now + stall
+		s.schedule(stall, func() {
+			deliveries := target.stalledDeliveries
+			target.stalledDeliveries = nil
+			for _, deliver := range deliveries {
+				deliver()
+			}
+		})
+	})
+}
+
+// scheduleDelivery calls deliver at deliveryAt, or at the end of the receiver's packetStall.
+func (s *simulation) scheduleDelivery(to *node, deliveryAt time.Duration, deliver func()) {
+	s.schedule(deliveryAt-s.now, func() {
+		if s.now < to.packetsStalledUntil || len(to.stalledDeliveries) > 0 {
+			to.stalledDeliveries = append(to.stalledDeliveries, deliver)
+		} else {
+			deliver()
+		}
+	})
 }
