@@ -28,6 +28,7 @@ type Admission[Write any] struct {
 	// debt is the cost that no bucket was charged. It is repaid at the rate, and limits only the writes that add to it.
 	debt    tokenBucket
 	commits [ClassCount]commitWindow
+	jitter  time.Duration // As in Feedback.
 
 	// These pace the bytes by which entries exceed their requests.
 	expansion           [2]expansionLimiter // By getExpansionClass.
@@ -116,7 +117,8 @@ func (a *Admission[Write]) getMaxQueuedCost() Cost {
 // those that share the bulk rate.
 func (a *Admission[Write]) GetOriginLimits(demands []Cost, bulkOriginCount int) OriginLimits {
 	slices.Sort(demands)
-	remaining := a.getMaxQueuedCost()
+	// A write occupies its window until it is visible. Stalls delay its way to the leader, its commit and its release.
+	remaining := a.getMaxQueuedCost() * Cost(1+stallDelayFactor*a.jitter.Seconds()/MaxQueueDelay.Seconds())
 	for len(demands) > 1 && demands[0] < remaining/Cost(len(demands)) {
 		remaining, demands = remaining-demands[0], demands[1:]
 	}
@@ -134,9 +136,10 @@ func (a *Admission[Write]) HasQueue() bool {
 // UpdateRates is called at each renewal.
 func (a *Admission[Write]) UpdateRates(now clock.Instant, feedback Feedback) {
 	for _, window := range [...]*commitWindow{&a.commits[OrdinaryClass], &a.commits[BulkClass], &a.expansion[0].commits, &a.expansion[1].commits} {
-		window.baseDelay = feedback.CommitDelay
+		window.baseDelay = feedback.CommitDelay + feedback.Jitter
 		window.advanceTime(now)
 	}
+	a.jitter = feedback.Jitter
 	a.rates.updateRates(now, feedback, a.HasQueue())
 }
 

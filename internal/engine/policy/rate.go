@@ -27,6 +27,8 @@ type Feedback struct {
 	Delay time.Duration
 	// CommitDelay is the longest time from an admission to its commit if nothing queues.
 	CommitDelay time.Duration
+	// Jitter is the delay that stalls have recently added to a round trip between the voters.
+	Jitter time.Duration
 }
 
 const (

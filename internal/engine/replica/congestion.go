@@ -41,9 +41,25 @@ func (e *Engine) RecordLoad(sample policy.LoadSample) {
 	e.slowNode.steal.AddSample(sample)
 }
 
+// hasStandingQueue reports whether this node has a queue that the stalls of its machine do not explain.
+func (e *Engine) hasStandingQueue() bool {
+	return e.congestionMonitor.isCongested && !e.slowNode.steal.ExplainsCongestion()
+}
+
+// getVoterJitter returns the upper median of the jitter to the other voters. A commit needs only half of them.
+func (e *Engine) getVoterJitter() time.Duration {
+	estimates := make([]time.Duration, 0, 16)
+	for _, p := range e.peerList {
+		if p != e.self && p.subscribedRangeCount > 0 && p.isLive {
+			estimates = append(estimates, p.jitter.GetEstimate(e.clock.now))
+		}
+	}
+	return getUpperMedian(estimates)
+}
+
 // getUtilizationPercent counts a full uplink or disk as a full CPU.
 func (e *Engine) getUtilizationPercent() uint64 {
-	if e.congestionMonitor.isCongested && (e.congestionMonitor.isUplinkFull || e.hasDiskQueue()) {
+	if e.hasStandingQueue() && (e.congestionMonitor.isUplinkFull || e.hasDiskQueue()) {
 		return 100
 	}
 	return uint64(100 * e.slowNode.steal.GetUtilization())
@@ -187,6 +203,7 @@ func (e *Engine) updateCongestion() {
 		HasTransitQueue: e.congestionMonitor.detector.HasTransitQueue(), HasDelayedReads: e.options.HasDelayedReads,
 		Utilization: load.getMeanUtilization(), AppendedCost: e.congestionMonitor.appendedCost,
 		CommitDelay: e.leases.maxRoundTrip + 2*e.logWriter.GetLastWriteDuration(),
+		Jitter:      e.getVoterJitter(),
 		LeaderCount: load.voterCount, HasBulkBacklog: load.bulkOriginCount > 0, Delay: e.grants.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),
 	})
 	e.congestionMonitor.originLimits = e.leadership.admission.GetOriginLimits(load.demands, cmp.Or(load.bulkOriginCount, min(len(load.nodes), maxStartingBulkOriginCount)))

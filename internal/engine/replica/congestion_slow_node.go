@@ -49,11 +49,16 @@ func (e *Engine) getMedianPauseTotal(isCounted func(*peer) bool) time.Duration {
 			totals = append(totals, p.voterStream.pauses.Total)
 		}
 	}
-	if len(totals) == 0 {
+	return getUpperMedian(totals)
+}
+
+// getUpperMedian sorts durations, and returns zero if there is none.
+func getUpperMedian(durations []time.Duration) time.Duration {
+	if len(durations) == 0 {
 		return 0
 	}
-	slices.Sort(totals)
-	return totals[len(totals)/2]
+	slices.Sort(durations)
+	return durations[len(durations)/2]
 }
 
 func (e *Engine) updateSlowVoter() {

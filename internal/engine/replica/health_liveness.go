@@ -12,6 +12,7 @@ func (e *Engine) recordEcho(p *peer, echoAt clock.Instant) {
 	bounds := e.getTimeoutBounds(p) // Those of the silence that ends now.
 	p.roundTrip.AddSample(e.clock.now, e.clock.now.Sub(echoAt))
 	p.queueDelay = e.clock.now.Sub(echoAt) - p.roundTrip.GetEstimate()
+	p.jitter.AddSample(e.clock.now, p.queueDelay, e.timing)
 	p.replyDueAt = max(p.replyDueAt, echoAt.Add(e.timing.GetMaxRoundTrip()))
 	maxRoundTrip := min(p.roundTrip.GetEstimate()+e.getSilenceTimeout(p), e.timing.GetMaxRoundTrip())
 	isUsable := e.clock.now.Sub(echoAt) <= maxRoundTrip || !e.hasTimelyMajority()

@@ -317,7 +317,7 @@ func (e *Engine) sendLeaseReply(p *peer) {
 		payload = message.VoterReport{
 			RankIncrease: s.ranks.encodeRank(e.cluster), Health: uint8(e.healthMonitor.level), BatchingLevel: e.congestionMonitor.batchingLevel, FollowerCount: e.updateRoundedFeedLoad(),
 			Window: uint64(e.congestionMonitor.originLimits.Window), BulkRate: uint64(e.congestionMonitor.originLimits.BulkRate), UtilizationPercent: e.getUtilizationPercent(),
-			IsCongested: e.congestionMonitor.isCongested, IsCatchingUp: e.isCatchingUp(), HasQueuedWrites: e.leadership.admission.HasQueue() || e.leadership.admission.HasWaitingExpansion(e.clock.now),
+			IsCongested: e.hasStandingQueue(), IsCatchingUp: e.isCatchingUp(), HasQueuedWrites: e.leadership.admission.HasQueue() || e.leadership.admission.HasWaitingExpansion(e.clock.now),
 			MaxHolderRoundTrip: e.grants.maxHolderRoundTrip, Clock: e.answerClockRequest(s.clockRequest), StarvedQueueDelay: e.getStarvedQueueDelay(),
 		}.AppendTo(payload)
 		payload = message.Exclusion(s.exclusion.Cause).AppendTo(payload)

@@ -92,7 +92,7 @@ func (e *Engine) getResendTimeout(target *peer) time.Duration {
 	if target == nil || target.hasQueuedWrites || target.isCongested || e.congestionMonitor.isCongested {
 		return e.timing.Period
 	}
-	return min(2*max(target.maxHolderRoundTrip, e.leases.maxRoundTrip)+e.timing.GetSilenceTimeout(), e.timing.Period)
+	return min(2*max(target.maxHolderRoundTrip, e.leases.maxRoundTrip)+e.timing.GetSilenceTimeout()+2*target.jitter.GetEstimate(e.clock.now), e.timing.Period)
 }
 
 // resendWritesIfDue sends the writes again if the leader has failed, or if the oldest may have been lost.

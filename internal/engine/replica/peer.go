@@ -46,6 +46,7 @@ type peer struct {
 	queueDelay           time.Duration // By how much its last reply exceeded the round trip estimate.
 	holdTime             time.Duration // The part of queueDelay for which the reply waited for the peer's flush.
 	starvedQueueDelay    time.Duration // As in message.VoterReport.
+	jitter               policy.Jitter // Of queueDelay.
 	silence              silenceDetector
 	// releaseDelay is the time from the peer's proposals until this voter releases them.
 	releaseDelay              policy.Lead
