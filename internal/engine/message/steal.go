@@ -10,16 +10,16 @@ import (
 // StealKind is a record of the lease channel. Release b1d367f skips it.
 const StealKind Kind = 44
 
-// Steal follows a LoadReport while a hypervisor withholds CPU time from the holder. Its fields are those of a policy.StealReport.
+// Steal follows a LoadReport while a hypervisor or other processes withhold CPU time from the holder. Its fields are those of a policy.StealReport.
 type Steal struct {
 	Percent          uint64
 	StallDuration    time.Duration
 	HasStandingQueue bool
 }
 
-// AppendTo appends the record, or nothing if Percent is zero.
+// AppendTo appends the record, or nothing for the zero value.
 func (m Steal) AppendTo(buffer []byte) []byte {
-	if m.Percent == 0 {
+	if m == (Steal{}) {
 		return buffer
 	}
 	return appendRecord(buffer, StealKind, 0, m.Percent, field.EncodeDuration(m.StallDuration), wire.EncodeBool(m.HasStandingQueue))

@@ -51,5 +51,5 @@ func TestRefusalsEndSoonAfterAStallOfBusyNodes(t *testing.T) {
 	model.isStalled = false
 	model.runSeconds(5, offered)
 	_, refusedCounts := model.runSeconds(10, offered)
-	assert.Zero(knownissue.ExpectFailure(t, "busy-node-recovers-slowly"), refusedCounts[OrdinaryClass])
+	assert.Zero(t, refusedCounts[OrdinaryClass])
 }

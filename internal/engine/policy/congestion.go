@@ -44,6 +44,8 @@ type NodeLoad struct {
 	// TransitDelay is that of the leader's entries at the node, and ReverseDelay that of the node's own at the leader.
 	TransitDelay, ReverseDelay time.Duration
 	Steal                      StealReport
+	// hasContention is set by discountStalls if other processes delay the node. Those may be nodes too, which bulk writes must not slow.
+	hasContention bool
 }
 
 func (n NodeLoad) hasQueueAbove(utilization float64) bool {
@@ -97,7 +99,7 @@ func (d *CongestionDetector) DetectCongestion(now clock.Instant, timing Timing, 
 			return GeneralCongestion
 		case node.IsVoter && node.hasQueueAbove(SaturatedUtilization) && !node.Steal.HasLongStalls(timing):
 			congestion = max(congestion, MildCongestion)
-		case node.hasQueueAbove(busyUtilization) || node.TransitDelay > maxTransitDelay*3/2:
+		case (node.IsCongested || node.hasContention) && node.Utilization > busyUtilization || node.TransitDelay > maxTransitDelay*3/2:
 			hasQueue = true
 		}
 	}

@@ -20,6 +20,8 @@ type LoadSample struct {
 	QueueDelay time.Duration
 	// Utilization is the share of its CPUs that the process uses, or of the time that the engine runs, if that is higher.
 	Utilization float64
+	// ProcessUtilization is the first of those.
+	ProcessUtilization float64
 	// StealShare is the share of the machine's CPU time that its hypervisor has recently withheld.
 	StealShare float64
 }

@@ -19,6 +19,8 @@ type Feedback struct {
 	// AppendedCost is the total of the writes that this node has appended, of LeaderCount leaders.
 	AppendedCost Cost
 	LeaderCount  int
+	// RangeShare is the share of those writes' ranges that this node leads.
+	RangeShare float64
 	// HasBulkBacklog is set while bulk writes wait at an origin.
 	HasBulkBacklog bool
 	// HasDelayedReads, if not nil, reports whether this node's clients wait for a CPU. It is called only during bulk writes.
@@ -69,6 +71,13 @@ func (m *usageMeter) getLast() float64 { return m.rates[0] }
 // getPeak returns the usage that can have caused the congestion that is reported now.
 func (m *usageMeter) getPeak() float64 { return max(m.rates[0], m.rates[1]) }
 
+func (m *usageMeter) getMean() (mean float64) {
+	for _, rate := range m.rates {
+		mean += rate / float64(len(m.rates))
+	}
+	return mean
+}
+
 // getSustained returns the lowest usage of the last roundCount rounds.
 func (m *usageMeter) getSustained(roundCount int) float64 { return slices.Min(m.rates[:roundCount]) }
 
@@ -81,6 +90,9 @@ type congestionEpisode struct {
 	lastDecreaseAt   clock.Instant
 	hadTransitQueue  bool
 	growthRoundCount int // Since its end.
+	// lostUsage is by how much it has lowered steadyUsage, if isIsolated is set: the nodes had carried that for a steadyPeriod.
+	lostUsage  float64
+	isIsolated bool
 }
 
 type limitState struct {
@@ -107,8 +119,7 @@ type rateController struct {
 	steadyUsage float64
 	// steadyPeak is the highest clusterUsage of a recent round without congestion. It includes the variation of a constant load.
 	steadyPeak float64
-	// steadyLeaderCount is the number of leaders that shared the ranges when steadyUsage was measured.
-	steadyLeaderCount int
+	rangeShare float64 // As in the last Feedback.
 	// rise runs out of credit when the usage rises faster than the holders can report its effect.
 	rise                     tokenBucket
 	lastRiseAt, marginEndsAt clock.Instant
@@ -123,6 +134,7 @@ func (c *rateController) getRate(class Class) float64 {
 }
 
 func (c *rateController) updateRates(now clock.Instant, feedback Feedback, hasQueue bool) {
+	c.followRanges(feedback.RangeShare)
 	if elapsed := now.Sub(c.roundStartedAt); elapsed >= feedback.Delay {
 		c.roundStartedAt = now
 		c.finishRound(elapsed, feedback, hasQueue)
@@ -170,7 +182,6 @@ func (c *rateController) finishRound(duration time.Duration, feedback Feedback, 
 	c.steadyPeak = max(oldest, c.steadyPeak+(oldest-c.steadyPeak)*getDecayWeight(feedback))
 	if !hasQueue {
 		c.updateSteadyUsage(feedback)
-		c.steadyLeaderCount = feedback.LeaderCount
 	}
 	if c.limit != 0 {
 		c.increaseLimit(feedback.Utilization, hasQueue)
@@ -217,37 +228,53 @@ func getDecayWeight(feedback Feedback) float64 {
 	return min(feedback.Delay.Seconds()/steadyPeriod.Seconds(), 1)
 }
 
-// getMinLimit includes the load of the ranges adopted from failed leaders, unless the congestion is general.
-func (c *rateController) getMinLimit(feedback Feedback) float64 {
-	usage := c.steadyUsage
-	if feedback.Congestion != GeneralCongestion && c.steadyLeaderCount > feedback.LeaderCount {
-		usage *= float64(c.steadyLeaderCount) / float64(max(feedback.LeaderCount, 1))
+func (c *rateController) getMinLimit() float64 { return max(steadyHeadroom*c.steadyUsage, minRate) }
+
+// followRanges gives a leader that has gained ranges the rate that the nodes have carried for those.
+func (c *rateController) followRanges(rangeShare float64) {
+	previousShare := c.rangeShare
+	if c.rangeShare = rangeShare; rangeShare < previousShare {
+		c.steadyUsage *= rangeShare / previousShare
 	}
-	return max(steadyHeadroom*usage, minRate)
+	if rangeShare <= previousShare {
+		return
+	}
+	addedUsage := (rangeShare - previousShare) * min(c.steadyPeak, c.clusterUsage.getMean())
+	if c.steadyUsage += addedUsage; c.limit != 0 {
+		c.limit += addedUsage
+	}
+	if c.ceiling != 0 {
+		c.ceiling = max(c.ceiling, maxRiseFactor*c.steadyUsage)
+	}
 }
 
 func (c *rateController) decreaseLimit(now clock.Instant, feedback Feedback) {
 	episode := &c.episode
-	if episode.growthRoundCount > 0 {
-		*episode = congestionEpisode{}
+	if episode.growthRoundCount > 0 || episode.decreaseCount == 0 {
+		*episode = congestionEpisode{isIsolated: now.Sub(episode.lastDecreaseAt) > steadyPeriod}
 	}
 	if episode.generalCount++; feedback.Congestion != GeneralCongestion {
 		episode.generalCount = 0
 	} else if episode.generalCount > transientRoundCount {
-		c.steadyUsage *= 1 - getDecayWeight(feedback)
+		lostUsage := c.steadyUsage * getDecayWeight(feedback)
+		c.steadyUsage, episode.lostUsage = c.steadyUsage-lostUsage, episode.lostUsage+lostUsage
 	}
 	// A stall lowers the usage of a round far below the capacity.
 	ordinary := &c.usage[OrdinaryClass]
 	usage := min(max(ordinary.getPeak(), resumeShare*slices.Max(ordinary.rates[:])), c.getRate(OrdinaryClass))
 	// A leader below the mean of all leaders counts half of the difference too, so that their limits converge.
-	usage = max(usage, (usage+c.clusterUsage.getLast()/float64(max(feedback.LeaderCount, 1)))/2, c.getMinLimit(feedback))
+	usage = max(usage, (usage+c.clusterUsage.getLast()/float64(max(feedback.LeaderCount, 1)))/2, c.getMinLimit())
 	episode.usageSum, episode.decreaseCount, episode.lastDecreaseAt = episode.usageSum+usage, episode.decreaseCount+1, now
-	c.limit = max(decreaseFactor*min(usage, cmp.Or(c.limit, usage)), c.getMinLimit(feedback))
+	c.limit = max(decreaseFactor*min(usage, cmp.Or(c.limit, usage)), c.getMinLimit())
 }
 
 func (c *rateController) increaseLimit(utilization float64, hasQueue bool) {
 	episode := &c.episode
-	episode.growthRoundCount++
+	// The usage during a stall says nothing about the capacity. If that has really fallen, the next episode follows soon, and is not isolated.
+	if episode.growthRoundCount++; episode.growthRoundCount == 1 && episode.isIsolated && episode.lostUsage > 0 {
+		c.steadyUsage += episode.lostUsage
+		c.limit = max(c.limit, c.getMinLimit())
+	}
 	roundCount := float64(episode.growthRoundCount)
 	growth := growthStep * roundCount * (1 + math.Pow(roundCount/slowGrowthRoundCount, 4))
 	if !episode.hadTransitQueue && episode.growthRoundCount > 1 { // The queues of CPUs and disks are reported before they delay a read.

@@ -55,3 +55,14 @@ func TestStallsAloneSlowNoOrdinaryWrite(t *testing.T) {
 		assert.Equal(t, test.expected, detector.DetectCongestion(clock.Instant(time.Hour), Timing{Period: 2 * time.Second}, nodes), name)
 	}
 }
+
+func TestLateTimersAreStallsUnlessTheProcessFillsItsCPUs(t *testing.T) {
+	for utilization, isExplained := range map[float64]bool{0.4: true, 0.9: false} {
+		var meter StealMeter
+		for range ticksPerSecond {
+			meter.AddSample(LoadSample{SchedulingDelay: 5 * time.Millisecond, ProcessUtilization: utilization})
+			meter.AddTick(defaultTiming.GetRenewalInterval(), false, defaultTiming)
+		}
+		assert.Equal(t, isExplained, meter.ExplainsCongestion(), "utilization %v", utilization)
+	}
+}

@@ -203,7 +203,7 @@ func (e *Engine) updateCongestion() {
 		HasTransitQueue: e.congestionMonitor.detector.HasTransitQueue(), HasDelayedReads: e.options.HasDelayedReads,
 		Utilization: load.getMeanUtilization(), AppendedCost: e.congestionMonitor.appendedCost,
 		CommitDelay: e.leases.maxRoundTrip + 2*e.logWriter.GetLastWriteDuration(),
-		Jitter:      e.getVoterJitter(),
+		Jitter:      e.getVoterJitter(), RangeShare: float64(e.leadership.rangeCount) / float64(max(e.self.subscribedRangeCount, 1)),
 		LeaderCount: load.voterCount, HasBulkBacklog: load.bulkOriginCount > 0, Delay: e.grants.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),
 	})
 	e.congestionMonitor.originLimits = e.leadership.admission.GetOriginLimits(load.demands, cmp.Or(load.bulkOriginCount, min(len(load.nodes), maxStartingBulkOriginCount)))

@@ -104,7 +104,7 @@ func (d *Driver) handleTimer() {
 		d.mutex.Unlock()
 		utilization := d.utilization.getUtilization(now)
 		d.isMostlyIdle.Store(utilization < maxIdleUtilization)
-		d.engine.RecordLoad(policy.LoadSample{SchedulingDelay: expiredAt - d.wakeAt, QueueDelay: queueDelay, Utilization: utilization, StealShare: machineSteal.getShare(now)})
+		d.engine.RecordLoad(policy.LoadSample{SchedulingDelay: expiredAt - d.wakeAt, QueueDelay: queueDelay, Utilization: utilization, ProcessUtilization: d.utilization.processUtilization, StealShare: machineSteal.getShare(now)})
 		d.wakeAt = 0
 	}}, true)
 }

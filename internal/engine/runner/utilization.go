@@ -13,6 +13,7 @@ type utilizationMeter struct {
 	windowStart, cpuTime time.Duration
 	engineTime           time.Duration // Since windowStart.
 	utilization          float64
+	processUtilization   float64
 }
 
 // GetCPUTime returns the CPU time that the process has used.
@@ -26,8 +27,9 @@ func GetCPUTime() time.Duration {
 func (m *utilizationMeter) getUtilization(now time.Duration) float64 {
 	if window := now - m.windowStart; window >= utilizationWindow {
 		cpuTime := GetCPUTime()
-		utilization := max(float64(cpuTime-m.cpuTime)/float64(runtime.GOMAXPROCS(0)), float64(m.engineTime)) / float64(window)
-		*m = utilizationMeter{windowStart: now, cpuTime: cpuTime, utilization: (m.utilization + min(utilization, 1)) / 2}
+		processUtilization := float64(cpuTime-m.cpuTime) / float64(runtime.GOMAXPROCS(0)) / float64(window)
+		utilization := max(processUtilization, float64(m.engineTime)/float64(window))
+		*m = utilizationMeter{windowStart: now, cpuTime: cpuTime, utilization: (m.utilization + min(utilization, 1)) / 2, processUtilization: (m.processUtilization + processUtilization) / 2}
 	}
 	return m.utilization
 }

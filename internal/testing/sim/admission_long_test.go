@@ -102,7 +102,7 @@ func TestLateTimersGetNoWriteRefused(t *testing.T) {
 				test.disturb(r)
 				writes.rate = admissionCapacity * 6 / 10
 				measureLoads(r.simulation, 6*time.Second, writes)
-				assert.Zero(knownissue.ExpectIntermittentFailure(t, "late-timers-refuse-writes"), writes.failureCount, "writes %v", writes)
+				assert.Zero(t, writes.failureCount, "writes %v", writes)
 			})
 		})
 	}

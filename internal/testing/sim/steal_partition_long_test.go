@@ -56,7 +56,7 @@ func TestPartitionBesideStarvedVoters(t *testing.T) {
 				if len(stealShares) > 1 {
 					marker = knownissue.ExpectIntermittentFailure(t, "partition-beside-starved-voters")
 				}
-				assert.Zero(marker, writes.failureCount+reads.failureCount)
+				assert.Zero(t, writes.failureCount+reads.failureCount)
 				assert.LessOrEqual(marker, writes.maxLatency, maxWriteLatency)
 			})
 			require.Nil(t, result.Violation)
