@@ -295,6 +295,12 @@ func (op *operation) mayBeLost() bool {
 	return op.isInterrupted || s == nil || s.state.GetToken() != op.streamToken
 }
 
+// hasRegainedLease reports whether a read that was forwarded for lack of a lease can be answered here. A lapse after a stall
+// ends within a round trip, and the target may be stalled too.
+func (op *operation) hasRegainedLease() bool {
+	return op.lacksLease && op.canWaitLocally() && op.canUseLease()
+}
+
 // expireForwards ends the forwards that timed out, and sends a read again if its target has failed, restarted or is saturated.
 func (e *Engine) expireForwards() {
 	for _, op := range e.origin.forwardList {
@@ -303,7 +309,7 @@ func (e *Engine) expireForwards() {
 		case e.clock.now > op.deadline:
 			op.endForward()
 			op.fail("timeout while forwarding to node " + e.getNodeName(target.id))
-		case !target.isLive && !op.needsEntry, target.isCongested && e.isPaced() && op.canWaitLocally():
+		case !target.isLive && !op.needsEntry, target.isCongested && e.isPaced() && op.canWaitLocally(), op.hasRegainedLease():
 			op.endForward()
 			op.route()
 		case op.acceptDeadline != 0 && (op.hasTargetRestarted() || e.hasTargetFailed(target) && op.getCopyLifetime() <= 0):

@@ -49,10 +49,11 @@ type operation struct {
 	needsEntry bool
 
 	// The operation is answered when the visible prefix reaches target, with reply if it has an entry.
-	target    storage.Position
-	reply     []byte
-	startedAt lease.ReadTime // When rule R4 chose the target of a read.
-	waitCause waitCause
+	target     storage.Position
+	reply      []byte
+	startedAt  lease.ReadTime // When rule R4 chose the target of a read.
+	waitCause  waitCause
+	lacksLease bool // When the read was last routed.
 	// scheduledAt is the later of the arrival of a proposal's committed entry and its visible_at, or zero before that arrival.
 	scheduledAt clock.Instant
 

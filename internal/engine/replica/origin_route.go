@@ -19,12 +19,13 @@ func (op *operation) route() {
 
 func (op *operation) routeRead() {
 	r := op.replica
+	op.lacksLease = !op.canUseLease()
 	switch {
 	case op.hop == message.FromClient && op.exceedsClusterVersion():
 		op.refuseReadOfLaterVersion()
 	case op.isClockBehind(r.engine.clock.now) && r.canConfirmReads():
 		op.awaitClockBound()
-	case op.canUseLease() && r.startRead(op) || op.tryForward():
+	case !op.lacksLease && r.startRead(op) || op.tryForward():
 	case r.canConfirmReads():
 		r.awaitConfirmation(&r.unconfirmed, op)
 	default:
