@@ -27,7 +27,7 @@ func TestChooseGrantDuration(t *testing.T) {
 		{"a small change is ignored", 540, 540, []int{285, 109, 264, 202, 225}},
 		{"at most half of the period", 0, 1000, []int{900}},
 	} {
-		actual := defaultTiming.ChooseGrantDuration(buildDurations(test.current)[0], buildDurations(test.roundTrips...))
+		actual := defaultTiming.ChooseGrantDuration(buildDurations(test.current)[0], buildDurations(test.roundTrips...), 0)
 		if actual != buildDurations(test.expected)[0] {
 			t.Errorf("%s: duration is %v, expected %d ms", test.name, actual, test.expected)
 		}

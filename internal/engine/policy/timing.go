@@ -51,11 +51,11 @@ func (t Timing) GetFailoverBudget() time.Duration { return t.Period * 5 / 8 }
 // ChooseGrantDuration returns the grant duration that a holder requests, given its round trips to the voters.
 // It has full slack when one voter fails, and half of it when only the farthest majority remains. The result
 // stays at current while the difference is small, because a change costs an entry in every range.
-func (t Timing) ChooseGrantDuration(current time.Duration, roundTrips []time.Duration) time.Duration {
+func (t Timing) ChooseGrantDuration(current time.Duration, roundTrips []time.Duration, extraSlack time.Duration) time.Duration {
 	slices.Sort(roundTrips)
 	farthest := roundTrips[len(roundTrips)-1]
 	needed := max(roundTrips[(len(roundTrips)-1)*3/4]+t.GetSlack(), farthest+t.GetSlack()/2) + t.GetRenewalInterval()
-	needed = min(needed, t.GetMaxGrantDuration()).Truncate(time.Millisecond)
+	needed = min(needed+extraSlack, t.GetMaxGrantDuration()).Truncate(time.Millisecond)
 	if current != 0 && (needed-current).Abs() < t.GetSlack()/3 {
 		return current
 	}

@@ -379,6 +379,7 @@ func (e *Engine) runTick() {
 	entryCount := max(tickEntryCost/(len(e.cluster.Sites)+10), 8)
 	e.tickBudget = tickBudget{rosterChanges: entryCount, seals: entryCount, transfers: entryCount / 4, recoveries: 512, optionalForwards: optionalForwardsPerTick}
 	e.checkClock()
+	e.leases.grantExtension.AddSample(e.clock.now, elapsed, e.getVoterJitter(), e.timing)
 	e.renewLeases(stall)
 	e.sendKeySamples()
 	e.restartPauseCheckIfNeeded()

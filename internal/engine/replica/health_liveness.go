@@ -17,7 +17,7 @@ func (e *Engine) recordEcho(p *peer, echoAt clock.Instant) {
 	maxRoundTrip := min(p.roundTrip.GetEstimate()+e.getSilenceTimeout(p), e.timing.GetMaxRoundTrip())
 	isUsable := e.clock.now.Sub(echoAt) <= maxRoundTrip || !e.hasTimelyMajority()
 	// A peer that resumes answers old requests and then reconnects. That second silence is part of its outage.
-	if silence := e.clock.now.Sub(max(p.lastReplyAt, p.gapEndsAt)); p.EchoAt != 0 && p.wasLiveAtLastReply {
+	if silence := e.clock.now.Sub(p.getSilenceStart()); p.EchoAt != 0 && p.wasLiveAtLastReply {
 		p.detector.RecordSilence(e.clock.now, silence, bounds, e.timing)
 	}
 	if !p.isResponsive() && (isUsable || p.isLive) {
@@ -84,12 +84,23 @@ func (e *Engine) getSilenceTimeout(p *peer) time.Duration {
 	return p.detector.GetTimeout(e.clock.now, e.getTimeoutBounds(p))
 }
 
-// getSilenceDeadline returns when p counts as failed without a further reply. Each stall of this process moves gapEndsAt,
-// so it is bounded by what one stall can add. Otherwise a node with frequent stalls would detect no failure.
-func (e *Engine) getSilenceDeadline(p *peer) clock.Instant {
-	timeout := e.getSilenceTimeout(p)
-	gapEndsAt := min(p.gapEndsAt, p.lastReplyAt.Add(timeout+p.roundTrip.GetEstimate()))
-	return max(p.lastReplyAt, gapEndsAt).Add(timeout)
+// getSilenceStart omits the gap in the replies that follows a stall of this process, in which it has sent no request.
+func (p *peer) getSilenceStart() clock.Instant {
+	return max(p.lastReplyAt, min(p.gapEndsAt, p.lastReplyAt.Add(p.gapDuration)))
+}
+
+// excuseStall takes a time for which this process did not run. A short stall delays the detection of a failure only by twice
+// its length, so that frequent ones add little. After a long one the connection may have to recover too.
+func (e *Engine) excuseStall(p *peer, stall time.Duration) {
+	roundTrip, gapDuration := p.roundTrip.GetEstimate(), stall+e.timing.GetRenewalInterval()
+	if stall > e.timing.GetSilenceTimeout() {
+		gapDuration = e.getSilenceTimeout(p) + roundTrip
+	}
+	if e.clock.now < p.gapEndsAt {
+		gapDuration = max(gapDuration, p.gapDuration)
+	}
+	p.lastReplyAt, p.replyDueAt = min(p.lastReplyAt.Add(stall), max(p.lastReplyAt, e.clock.now)), p.replyDueAt.Add(stall)
+	p.gapEndsAt, p.gapDuration = e.clock.now.Add(roundTrip), gapDuration
 }
 
 // getTimeoutBounds keeps a failover within the lease period. The bounds are higher while load is a likelier cause of
@@ -136,10 +147,9 @@ func (e *Engine) renewLeases(stall time.Duration) {
 		}
 		p.holderStream.needsRenewal = true
 		if stall > 0 {
-			p.lastReplyAt, p.replyDueAt = min(p.lastReplyAt.Add(stall), max(p.lastReplyAt, e.clock.now)), p.replyDueAt.Add(stall)
-			p.gapEndsAt = e.clock.now.Add(p.roundTrip.GetEstimate())
+			e.excuseStall(p, stall)
 		}
-		if timeoutAt := e.getSilenceDeadline(p); p.isLive && (e.clock.now >= timeoutAt || e.options.PolicyOverride.ApplyToChoice(false)) {
+		if timeoutAt := p.getSilenceStart().Add(e.getSilenceTimeout(p)); p.isLive && (e.clock.now >= timeoutAt || e.options.PolicyOverride.ApplyToChoice(false)) {
 			e.setLiveness(p, false)
 		} else if p.isLive {
 			e.nextTickAt = min(e.nextTickAt, timeoutAt)
@@ -158,7 +168,7 @@ func (e *Engine) renewLeases(stall time.Duration) {
 	}
 	if len(roundTrips) > 0 && !isMeasuring {
 		// A change costs an entry in every range, so it must be needed for a while.
-		needed := e.timing.ChooseGrantDuration(e.leases.grantDuration, roundTrips)
+		needed := e.timing.ChooseGrantDuration(e.leases.grantDuration, roundTrips, e.leases.grantExtension.GetExtraSlack(e.timing))
 		// After a change of the lease period the duration may not even span a renewal.
 		if needed == e.leases.grantDuration || e.leases.grantDuration == 0 || e.leases.grantDuration < min(needed, e.timing.GetSlack()) || e.clock.now.Sub(e.leases.grantDurationFittedAt) > 2*e.timing.Period {
 			e.leases.grantDuration, e.leases.grantDurationFittedAt = needed, e.clock.now

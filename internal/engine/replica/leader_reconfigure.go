@@ -49,7 +49,7 @@ func (v *voter) listRosterChanges(current *rangelog.Membership) (changes []range
 		holder := &r.subscribers[index]
 		admitted := rangelog.Member{Node: holder.node, Process: holder.stream.state.Grantee.Process, GrantDuration: holder.stream.grantDuration}
 		existing := current.FindMember(holder.node)
-		needsLongerGrant := !holder.stream.hasLease && admitted.GrantDuration > existing.GrantDuration
+		needsLongerGrant := admitted.GrantDuration > existing.GrantDuration && (!holder.stream.hasLease || e.slowNode.steal.ExplainsCongestion())
 		if existing.Process == admitted.Process && e.isOverloadRecent() && !needsLongerGrant {
 			e.grants.hasPostponedRosterChange = true // Congestion inflates round trips, and entries would add to it.
 			continue

@@ -25,7 +25,7 @@ type grantorState struct {
 // the send time of the last reply that it has processed. A holder that gets no grants delays no write, so a
 // slow, half-connected or flapping holder loses them here, for all ranges at once.
 func (e *Engine) decideGrant(s *voterStream, confirmedAt clock.Instant) bool {
-	maxDelay := min(s.roundTrip+e.timing.GetSlack(), e.timing.GetMaxRoundTrip()) + 2*max(e.timing.GetRenewalInterval(), e.getPacingInterval())
+	maxDelay := min(s.roundTrip+e.timing.GetSlack()+s.load.steal.StallDuration+e.slowNode.steal.StallDuration, e.timing.GetMaxRoundTrip()) + 2*max(e.timing.GetRenewalInterval(), e.getPacingInterval())
 	if e.options.PolicyOverride.ApplyToChoice(confirmedAt == 0 || e.getRunningTime().Sub(confirmedAt) > maxDelay || s.grantDuration == 0) {
 		s.peer.backoff.RecordSilence()
 		return false
@@ -74,7 +74,7 @@ func (e *Engine) detectLapsedHolders(stall time.Duration) {
 		}
 		holderCount++
 		age := e.clock.now.Sub(s.state.Grantee.GetLastGrantTime())
-		if age > e.timing.GetMaxRoundTrip() {
+		if age > max(e.timing.GetMaxRoundTrip(), s.grantDuration-e.timing.GetSlack()) {
 			lapsed = append(lapsed, s)
 			continue
 		}

@@ -43,6 +43,7 @@ type holderStream struct {
 type holderState struct {
 	grantDuration         time.Duration // Requested from the leaders; zero until the round trips are known.
 	grantDurationFittedAt clock.Instant
+	grantExtension        policy.GrantExtension
 	maxRoundTrip          time.Duration // To a voter.
 	// lastPeerChangeAt is the last time at which a voter or a holder failed or returned.
 	lastPeerChangeAt                       clock.Instant

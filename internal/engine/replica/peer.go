@@ -39,6 +39,7 @@ type peer struct {
 	lastReplyAt          clock.Instant
 	replyDueAt           clock.Instant // The latest echo plus the longest round trip that leases allow.
 	gapEndsAt            clock.Instant // When the reply to the first request after this node's last pause is due.
+	gapDuration          time.Duration // The longest gap in the replies that the pauses before gapEndsAt explain.
 	lastFeedAt           clock.Instant
 	lastChunkAt          clock.Instant // When a snapshot chunk of the peer was last received or stored.
 	isLive               bool

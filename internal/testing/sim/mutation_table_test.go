@@ -41,7 +41,7 @@ var mutations = []mutation{
 	{"exclusion-keeps-all-grants", "engine/replica/lease_grant.go", "s.exclusion.WithholdsGrants ||", ""},
 	{"exclusion-ends-all-grants", "engine/replica/lease_grant.go", "s.exclusion.WithholdsGrants ||", "s.exclusion.IsExcluded() ||"},
 	{"exclusion-grant-above-max-round-trip", "engine/replica/lease_grant.go", "|| s.roundTrip > e.timing.GetMaxRoundTrip()", ""},
-	{"each-stall-restarts-silence-timeout", "engine/replica/health_liveness.go", "min(p.gapEndsAt, p.lastReplyAt.Add(timeout+p.roundTrip.GetEstimate()))", "p.gapEndsAt"},
+	{"each-stall-restarts-silence-timeout", "engine/replica/health_liveness.go", "min(p.gapEndsAt, p.lastReplyAt.Add(p.gapDuration))", "p.gapEndsAt"},
 	{"exclusion-ignores-late-acknowledgements", "engine/replica/health_exclusion.go", "p.maxHolderRoundTrip+e.timing.GetRenewalInterval()", "time.Hour"},
 	{"exclusion-in-general-overload", "engine/policy/exclusion.go", "slowShare >= 0.5", "false"},
 	{"exclusion-without-backoff", "engine/policy/exclusion.go", "2*f.recoveryTime", "0"},

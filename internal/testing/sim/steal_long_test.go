@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -49,4 +50,49 @@ func TestStolenCPUTimeLimitsOnlyExcessWrites(t *testing.T) {
 			require.Nil(t, result.Violation)
 		})
 	}
+}
+
+// TestLongStallsFailNoRequest steps from idle to a third of the capacity, while processes and packets stall for up to 300 ms at a time.
+func TestLongStallsFailNoRequest(t *testing.T) {
+	t.Parallel()
+	const settlingTime, loadTime, maxStall = 4 * time.Second, 12 * time.Second, 300 * time.Millisecond
+	for name, isHypervisor := range map[string]bool{"hypervisor": true, "other processes": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runOnTopology(t, "world8", func(s *simulation) {
+				for index, share := range []float64{0.33, 0.28, 0.5, 0.2, 0.19, 0.1, 0.4, 0.3} {
+					n := s.nodes[index]
+					n.cpuCosts = cpuCosts{perCall: 20 * time.Microsecond, perKiB: 12 * time.Microsecond}
+					if s.stealCPUTimeInBursts(n, share, maxStall, settlingTime+loadTime); isHypervisor {
+						s.stallPackets(n, share, maxStall, settlingTime+loadTime)
+					} else {
+						n.stealShare = 0
+					}
+				}
+				s.runFor(settlingTime)
+				writes, reads := startOpenLoad(s, s.nodes, 3500, 2048), startOpenLoad(s, s.nodes, 400, 0)
+				s.runFor(loadTime)
+				t.Logf("%s: writes %v, reads %v", name, writes, reads)
+				assert.Zero(t, writes.failureCount+reads.failureCount)
+			})
+		})
+	}
+}
+
+// TestLeasesOutlastRecurringStalls reads keys without writes. Only the node's own stall may delay most of those reads.
+func TestLeasesOutlastRecurringStalls(t *testing.T) {
+	t.Parallel()
+	const settlingTime, loadTime, maxStall = 14 * time.Second, 20 * time.Second, 300 * time.Millisecond
+	runOnTopology(t, "world8", func(s *simulation) {
+		for _, n := range s.nodes {
+			s.stealCPUTimeInBursts(n, 0.3, maxStall, settlingTime+loadTime)
+			s.stallPackets(n, 0.3, maxStall, settlingTime+loadTime)
+		}
+		s.runFor(settlingTime)
+		reads := startOpenLoad(s, s.nodes, 400, 0)
+		s.runFor(loadTime)
+		slices.Sort(reads.latencies)
+		assert.Zero(t, reads.failureCount)
+		assert.Less(t, reads.latencies[len(reads.latencies)*99/100], maxStall)
+	})
 }
