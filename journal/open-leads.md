@@ -55,7 +55,7 @@ These were tried on later builds:
 - Beside 200 connections that write values of 1 MB, 98% of small ordinary writes were refused on real processes. [The fix](saturated-voters.md#large-writes) is measured only in the simulator, and does not protect small writes that are pipelined.
 - At three times the write capacity of four shared CPUs, check p99 was 35 ms, against 18 to 24 at b1d367f. One disturbed run at six times had 310 ms and 2,200 writes a second, against 41 ms and 9,400.
 - With two clusters on four CPUs and no fault, 24% and 52% of the writes were refused (no control). In such runs, 11 episodes had a read of an idle key that took 107 to 632 ms; a paired control had none.
-- On voters of one CPU at 60 to 70% of their capacity, a voter's restart, and a site that moves 400 ms away while the load triples, each got writes refused in two of three runs ([figures](../docs/benchmarks-components.md#slow-sites-and-overload)). The simulator refuses none while timers are punctual, but does in both cases with timers that are 3 ms late (`late-timers-refuse-writes`). There the distance is irrelevant: at 52% of the capacity, 795 writes failed with it and 782 without. Whether it matters on real processes is open. After the restart, the limits stayed near the earlier share of each leader, although four now had the ranges of five.
+- On voters of one CPU at 60 to 70% of their capacity, a voter's restart, and a site that moves 400 ms away while the load triples, each got writes refused in two of three runs ([figures](../docs/benchmarks-components.md#slow-sites-and-overload)). The simulator showed both with late timers, and no longer does. The real runs were not repeated.
 - On fresh seeds, `TestFaultDuringElection` once had a write of 2.1 to 2.3 s in 2 of 400, which were not traced. Seeds 1,001 to 1,400 now pass.
 - A read at an untouched site took about 190 ms after a voter's crash, three times on real processes. It is not traced; the simulator's slowest in 91 seeds took 146 ms.
 - With three voter sites of two nodes and users, the loss of one site and of a second voter of the membership record stops all keys (reproduced). b1d367f served 14 of 32, but [kept removed users](user-confirmation-quorums.md).
