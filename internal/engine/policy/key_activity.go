@@ -18,6 +18,8 @@ const (
 	maxReadCount = 6 * hotReadCount
 	// maxSampleWeight keeps one or two samples of a busy node from making a key hot.
 	maxSampleWeight = hotReadCount * 0.4
+	// minHotDuration excludes the reads that poll for a single write.
+	minHotDuration = time.Second
 
 	// A rise of the read traffic is measured over riseDecayTime, in samples of cold keys. One below minRiseRate, in samples
 	// per second, is that of a few clients, whose reads count as they are.
@@ -89,6 +91,19 @@ func (a *KeyActivity) RecordReads(now clock.Instant, keyHash uint32, weight uint
 func (a *KeyActivity) IsWrittenRecently(now clock.Instant, keyHash uint32) bool {
 	writtenAt, isFound := a.writes.findValue(keyHash)
 	return isFound && now.Sub(writtenAt) < recentWriteWindow
+}
+
+// GetHotWriteAge returns the time since the last write of a key that has been read often for minHotDuration. For any other key,
+// or a write before maxAge, it returns maxAge.
+func (a *KeyActivity) GetHotWriteAge(now clock.Instant, keyHash uint32, maxAge time.Duration) time.Duration {
+	writtenAt, isFound := a.writes.findValue(keyHash)
+	if !isFound || now.Sub(writtenAt) >= maxAge {
+		return maxAge
+	}
+	if history, _ := a.reads.findValue(keyHash); history.getCount(now, readDecayTime) < hotReadCount || now.Sub(history.hotSince) < minHotDuration {
+		return maxAge
+	}
+	return now.Sub(writtenAt)
 }
 
 // IsCold reports whether the key of a write is neither written recently nor read often. Reads that began after the

@@ -51,6 +51,9 @@ func GetBatchingDelay(flushInterval time.Duration) time.Duration { return 3 * fl
 type VisibilityScheduler struct {
 	lead, grid  time.Duration
 	nextBatchAt clock.Instant
+	waits       waitEstimator
+	// skippedStepCount is the number of steps between two that hot keys use.
+	skippedStepCount int64
 }
 
 // GetLead returns the least time from a proposal to its visibility.

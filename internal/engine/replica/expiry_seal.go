@@ -94,7 +94,7 @@ func (e *Engine) getSealLimit() int64 {
 // key waits for its expiration time. When many ranges share an expiration time it starts earlier, and spreads them over several ticks.
 func (e *Engine) proposeSeals() {
 	budget := e.tickBudget.seals
-	advance := e.scheduler.visibility.GetLead() + e.scheduler.visibility.GetGrid() + e.timing.GetRenewalInterval()*time.Duration(2+len(e.maintenance.expiry.unsealedReplicas)/budget)
+	advance := e.scheduler.visibility.GetLead() + e.scheduler.visibility.GetHotGrid() + e.timing.GetRenewalInterval()*time.Duration(2+len(e.maintenance.expiry.unsealedReplicas)/budget)
 	getSealTime := func(advance time.Duration) int64 {
 		return min((time.Duration(e.clock.expiryTime.Latest) + advance).Milliseconds(), e.getSealLimit())
 	}

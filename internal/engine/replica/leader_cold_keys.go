@@ -64,6 +64,7 @@ func (e *Engine) sendKeySamples() {
 func (e *Engine) receiveKeySample(d *message.Decoder) {
 	if sample := d.ReadKeySample(); d.IsValid() {
 		e.keys.activity.RecordReads(e.clock.now, uint32(sample.Key), sample.Weight)
+		e.scheduler.visibility.RecordReads(sample.Weight, e.keys.activity.GetHotWriteAge(e.clock.now, uint32(sample.Key), policy.MaxHotGrid))
 	}
 }
 

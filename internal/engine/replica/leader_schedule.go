@@ -57,11 +57,13 @@ func (e *Engine) updateLead() {
 			reports.AddHolder(s.lead, s.grantDuration)
 		}
 	}
-	e.scheduler.visibility.UpdateLead(reports, policy.LeadInputs{
+	inputs := policy.LeadInputs{
 		MaxHolderRoundTrip: e.grants.maxHolderRoundTrip, MaxVoterRoundTrip: e.leases.maxRoundTrip, FlushInterval: e.flushInterval,
 		OverloadMargin: e.getOverloadLeadMargin(), MaxAnswerableLead: maxAnswerableLead,
 		CoversExpiry: e.visibility.Load().LeadCoversExpiry, IsFailoverRecent: e.isFailoverRecent(), IsAtLeaderSite: e.self.isAtLeaderSite,
-	}, e.timing)
+	}
+	e.scheduler.visibility.UpdateLead(reports, inputs, e.timing)
+	e.scheduler.visibility.UpdateStride(e.clock.now, e.clock.wall, inputs, e.timing)
 }
 
 func (e *Engine) maySchedule(p *proposal) bool {
@@ -134,10 +136,21 @@ func (e *Engine) scheduleWrite(l *leader, p *proposal, lead time.Duration) range
 		return rangelog.Schedule{}
 	}
 	visibleAt := e.scheduler.visibility.GetNextVisibleAt(e.clock.wall, lead)
+	if e.hasHotKey(p.request.Keys) {
+		visibleAt = e.scheduler.visibility.RoundUpToHotGrid(visibleAt, int64(e.locateRequest(p.request)))
+	}
 	if l.lastVisibleAt < visibleAt+int64(e.timing.GetMaxLead()) {
 		visibleAt = max(visibleAt, l.lastVisibleAt)
 	}
 	return lease.NewSchedule(visibleAt, e.clock.wall)
+}
+
+// hasHotKey reports whether a write of keys uses the hot grid.
+func (e *Engine) hasHotKey(keys [][]byte) bool {
+	window := e.scheduler.visibility.GetHotKeyWindow()
+	return window != 0 && slices.ContainsFunc(keys, func(key []byte) bool {
+		return e.keys.activity.GetHotWriteAge(e.clock.now, uint32(rangelog.HashKey(key)), window) < window
+	})
 }
 
 // evaluateScheduled evaluates request as of its scheduled time. It drops the schedule of a request that writes

@@ -344,6 +344,8 @@ var mutations = []mutation{
 	{"cold-key-ignores-reads", "engine/replica/lease_voter_stream.go", "e.receiveKeySample(d)", ""},
 	{"cold-key-ignores-writes", "engine/replica/leader_proposal.go", "e.recordProposedEntry(p, next)", ""},
 	{"cold-key-at-new-leader", "engine/replica/leader_cold_keys.go", ">= policy.KeyLearningTime", ">= 0"},
+	{"hot-grid-unused", "engine/replica/leader_schedule.go", "if e.hasHotKey(p.request.Keys) {", "if false {"},
+	{"hot-grid-with-wide-interval", "engine/policy/hot_grid.go", "<= maxUsefulWaitShare", "<= 1"},
 	{"r9-no-show-rule", "core/lease/promise_table.go", "return released.VisibleAt == 0 ||", "return true ||"},
 	{"r9-skip-on-minority", "core/lease/promise_table.go", "sorted[rangelog.GetMajority(len(voters))-1]", "sorted[max(len(voters)/2-1, 0)]"},
 
