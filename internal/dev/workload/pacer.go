@@ -134,7 +134,7 @@ func (p *pacer) drawNext() {
 		r.scheduledTime, r.isMeasured = scheduledTime, scheduledTime >= g.startTime
 		if card := r.key.getCard(); !g.isOwned(card) {
 			r.isTakenOver = g.takeover.slots[card.getSlot()]
-			if !r.isTakenOver {
+			if !r.isTakenOver || g.takeover.wasPreviousAlive(&r) {
 				continue
 			}
 			if !g.isPreviousSilent() {

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"encoding/xml"
+	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"strings"
@@ -137,6 +138,20 @@ func TestStandbyRequestsEndAtHeartbeat(t *testing.T) {
 	g.takeover.lastHeartbeatTime.Store(int64(time.Hour))
 	if standby := g.resolveStandby([]request{{scheduledTime: time.Minute}, {scheduledTime: 2 * time.Hour}}); len(standby) != 1 {
 		t.Fatalf("standby = %v, expected only the request after the heartbeat", standby)
+	}
+}
+
+// TestLatePacerTakesOverNothing draws requests an hour after the last heartbeat, which followed their scheduled times.
+func TestLatePacerTakesOverNothing(t *testing.T) {
+	g := &generator{ownedSlots: map[topology.Slot]bool{}}
+	g.origin, g.options = time.Now().Add(-time.Hour), &Options{Share: new(Share)}
+	g.takeover.slots = map[topology.Slot]bool{hotCard.getSlot(): true}
+	g.takeover.lastHeartbeatTime.Store(int64(time.Second))
+	g.takeover.missedHeartbeatCount.Store(int64(time.Hour / monitorInterval))
+	p := &pacer{generator: g, random: rand.New(rand.NewPCG(1, 2))}
+	p.arrivals = arrivals{rate: 100, end: time.Second, draw: func(*rand.Rand, int) request { return request{} }}
+	if p.drawNext(); p.next.scheduledTime != never || len(p.standby) > 0 {
+		t.Fatalf("next = %+v with %d standby requests, expected no request", p.next, len(p.standby))
 	}
 }
 

@@ -17,16 +17,24 @@ type takeover struct {
 	address, nextAddress string
 	slots                map[topology.Slot]bool // Of the previous process. Nil without a ring.
 	lastHeartbeatTime    atomic.Int64
+	// missedHeartbeatCount counts this process's heartbeats since the last of the previous one. Unlike the time since then, it
+	// does not grow during a stall of this process.
+	missedHeartbeatCount atomic.Int64
 }
 
 func (g *generator) isPreviousSilent() bool {
-	return g.getTime()-time.Duration(g.takeover.lastHeartbeatTime.Load()) > unresponsiveTimeout
+	return time.Duration(g.takeover.missedHeartbeatCount.Load())*monitorInterval > unresponsiveTimeout
+}
+
+// wasPreviousAlive reports whether a heartbeat has arrived since r was scheduled.
+func (t *takeover) wasPreviousAlive(r *request) bool {
+	return r.scheduledTime <= time.Duration(t.lastHeartbeatTime.Load())
 }
 
 // resolveStandby drops the requests that the previous process was alive to send, and sends the others if it is silent.
 // Requests keep their scheduledTime, so their latency includes the detection, like that of a client that fails over.
 func (g *generator) resolveStandby(standby []request) []request {
-	for len(standby) > 0 && standby[0].scheduledTime <= time.Duration(g.takeover.lastHeartbeatTime.Load()) {
+	for len(standby) > 0 && g.takeover.wasPreviousAlive(&standby[0]) {
 		standby = standby[1:]
 	}
 	if len(standby) == 0 || !g.isPreviousSilent() {
@@ -38,7 +46,7 @@ func (g *generator) resolveStandby(standby []request) []request {
 	return nil
 }
 
-// exchangeHeartbeats runs until the end of the measurement.
+// exchangeHeartbeats runs until heartbeats cover the end of the measurement.
 func (g *generator) exchangeHeartbeats(ctx context.Context) error {
 	if g.takeover.slots == nil {
 		return nil
@@ -57,9 +65,11 @@ func (g *generator) exchangeHeartbeats(ctx context.Context) error {
 			if _, _, err := socket.ReadFrom(buffer); err != nil {
 				return
 			}
+			g.takeover.missedHeartbeatCount.Store(0)
 		}
 	})
-	for g.getTime() < g.startTime+g.options.Duration && retry.Sleep(ctx, monitorInterval) == nil {
+	for g.getTime() < g.startTime+g.options.Duration+unresponsiveTimeout && retry.Sleep(ctx, monitorInterval) == nil {
+		g.takeover.missedHeartbeatCount.Add(1)
 		_, _ = socket.WriteTo([]byte{probeVersion}, nextAddress) // The next process may have failed.
 	}
 	return nil
