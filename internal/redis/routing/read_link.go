@@ -146,6 +146,7 @@ func (l *readLink) addReply(reply, refusal []byte) (isAttemptEnd bool, _ error) 
 		return false, nil
 	}
 	l.pool.answeredCount.Add(1)
+	l.pool.lastAnsweredSentAt = max(l.pool.lastAnsweredSentAt, a.sentAt)
 	replies, refusal := l.takeReplies(), l.refusal
 	defer clear(replies)
 	l.replyCount, l.refusal = 0, nil

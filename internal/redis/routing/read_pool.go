@@ -15,6 +15,11 @@ const (
 	minReadLinkCount = 8
 	// maxReadLinkCount bounds the links of a pool. Beyond it, different reads share a link.
 	maxReadLinkCount = 512
+	// Beyond maxUnblockedLinkCount links that no waiting read blocks, a backlog is due to a lack of CPU, and handshakes would
+	// add to it. A distant node gets linksPerMillisecond more for its round trip.
+	maxUnblockedLinkCount, linksPerMillisecond = 64, 2
+	// maxReplyReordering is how much later than an unanswered attempt an answered one may have been sent, unless the first waits.
+	maxReplyReordering = 2 * time.Millisecond
 	// maxLinkDepth bounds the unanswered attempts of a link.
 	maxLinkDepth = 128
 	// handshakeCPUTime is about what a TLS handshake costs each side. A pool runs one handshake at a time, and one more for each
@@ -40,6 +45,7 @@ type readPool struct {
 	waitingAttempts      []readAttempt
 	dialCount            int
 	redialAt, lastUsedAt instant
+	lastAnsweredSentAt   instant       // The latest sentAt of an answered attempt.
 	handshakeDuration    time.Duration // Of the newest link.
 	answeredCount        atomic.Int64  // Of attempts.
 }
@@ -166,9 +172,41 @@ func (p *readPool) delayDial() {
 	}
 }
 
+// hasEnoughLinks counts a link as blocked if a later attempt has overtaken it, or if it has been silent for FallbackDelay.
+func (p *readPool) hasEnoughLinks(now instant) bool {
+	roundTrip := p.node.site.getRoundTrip()
+	blockedUntil := max(p.lastAnsweredSentAt-maxReplyReordering, now-2*roundTrip-p.reader.router.options.FallbackDelay)
+	unblockedCount := 0
+	for l := range p.links {
+		if len(l.attempts) == 0 || l.progressAt > blockedUntil {
+			unblockedCount++
+		}
+	}
+	return unblockedCount >= maxUnblockedLinkCount+linksPerMillisecond*int(roundTrip.Milliseconds())
+}
+
+// waitForLinkDemand returns once the pool lacks links. If its queue empties first, it cancels the dial.
+func (p *readPool) waitForLinkDemand() (isNeeded bool) {
+	r := p.reader
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for p.hasEnoughLinks(readClock()) {
+		if r.isClosed || len(p.waitingAttempts) == 0 {
+			p.dialCount--
+			return false
+		}
+		r.mutex.Unlock()
+		time.Sleep(maxBatchSilence)
+		r.mutex.Lock()
+	}
+	return true
+}
+
 func (p *readPool) runLink() {
 	r := p.reader
-	p.delayDial()
+	if p.delayDial(); !p.waitForLinkDemand() {
+		return
+	}
 	dialedAt := readClock()
 	c, err := r.router.dialForRequests(r.ctx, p.poolKey, r.poller)
 	l := &readLink{pool: p, connection: c, progressAt: readClock(), leaveLoop: func() {}}

@@ -64,6 +64,19 @@ func TestReadAvoidsCopyWithExhaustedPool(t *testing.T) {
 	requireTarget(copies[0], "both pools are exhausted")
 }
 
+func TestOnlyBlockedLinksLetLargePoolGrow(t *testing.T) {
+	const sentAt = time.Minute
+	pool := newUnconnectedPool(maxUnblockedLinkCount)
+	pool.node.site = new(site)
+	for l := range pool.links {
+		l.attempts, l.progressAt = make([]readAttempt, 1), sentAt
+	}
+	require.True(t, pool.hasEnoughLinks(sentAt+time.Second), "the node is stalled")
+	require.False(t, pool.hasEnoughLinks(sentAt+pool.reader.router.options.FallbackDelay), "every read waits")
+	pool.lastAnsweredSentAt = sentAt + maxReplyReordering
+	require.False(t, pool.hasEnoughLinks(sentAt+time.Second), "a later read was answered")
+}
+
 // TestWaitingReadsDelayNoOtherReadAtLinkLimit leaves one link free, and then queues a read of an idle key behind a waiting one.
 func TestWaitingReadsDelayNoOtherReadAtLinkLimit(t *testing.T) {
 	reader := &Reader{router: &Router{options: Options{FallbackDelay: time.Hour}}, pools: make(map[poolKey]*readPool)}
