@@ -38,7 +38,7 @@ type Poller struct {
 	// loopStarts has an element for each spare goroutine that is to run a loop.
 	loopStarts chan struct{}
 	// waiterThread belongs to the loop that has set hasWaiter.
-	waiterThread shortSliceThread
+	waiterThread priorityThread
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -171,17 +171,21 @@ func (p *Poller) pollWithoutWaiting(buffer *eventBuffer, yieldsProcessor bool) {
 func (p *Poller) waitForEvents(buffer *eventBuffer) {
 	now := getTime()
 	isNewWindow := p.policy.advanceWindow(now)
-	shouldBlock, isSliceOver := p.policy.shouldBlock, now-p.resumedAt >= timeSlice
+	shouldBlock, hasPriority, isSliceOver := p.policy.shouldBlock, p.policy.hasPriority, now-p.resumedAt >= timeSlice
 	p.hasWaiter, p.busyCount = true, p.busyCount-1
 	p.mutex.Unlock()
+	if shouldBlock && isNewWindow {
+		runtime.Gosched()
+	}
+	var threadID int
+	if hasPriority {
+		threadID = unix.Gettid()
+	}
+	p.waiterThread.moveToThread(threadID)
 	var events []unix.EpollEvent
 	if shouldBlock {
-		if isNewWindow {
-			runtime.Gosched()
-		}
-		p.waiterThread.moveToThread(unix.Gettid())
 		events = blockUntilEvents(p.epoll.descriptor, buffer[:])
-	} else if p.waiterThread.moveToThread(0); !isSliceOver {
+	} else if !isSliceOver {
 		events = pollEvents(p.epoll.descriptor, buffer[:])
 	}
 	mustPark := !shouldBlock && len(events) == 0
@@ -189,10 +193,12 @@ func (p *Poller) waitForEvents(buffer *eventBuffer) {
 		p.epoll.parkUntilReady()
 		events = pollEvents(p.epoll.descriptor, buffer[:])
 	}
+	endedAt := getTime()
 	p.mutex.Lock()
 	if p.hasWaiter, p.busyCount = false, p.busyCount+1; mustPark {
-		p.resumedAt = getTime()
+		p.resumedAt = endedAt
 	}
+	p.policy.recordWait(endedAt - now)
 	p.queueEvents(events)
 }
 

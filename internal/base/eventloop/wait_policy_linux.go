@@ -14,6 +14,8 @@ const (
 	rateMemory = 50 * time.Millisecond
 	// maxMeanInterval is the longest mean time between handlers at which a window has several of them.
 	maxMeanInterval = time.Millisecond
+	// minWaitTime is the part of rateMemory for which a loop that is not saturated waits.
+	minWaitTime = rateMemory / 4
 )
 
 // waitPolicy decides whether a loop blocks its thread in epoll, or parks in the runtime's poller.
@@ -21,11 +23,14 @@ const (
 // Input wakes a blocked thread directly, whereas the runtime often has no thread in its poller while a goroutine computes.
 // But the blocked thread keeps its processor, so that must be one which no other goroutine needs.
 type waitPolicy struct {
-	processorCount  int
-	shouldBlock     bool
+	processorCount int
+	shouldBlock    bool
+	// hasPriority implies shouldBlock. A saturated loop gains nothing from a priority, and could starve the threads on its CPU.
+	hasPriority     bool
 	windowStartedAt time.Duration
 	// stayedExcess counts the handlers that have ended on a loop, less those that have left it. It decays with rateMemory.
 	stayedExcess float64
+	waitTime     time.Duration // It decays in the same way.
 	// countRunning returns the number of goroutines that have a processor, including the caller.
 	countRunning func() int
 }
@@ -46,6 +51,8 @@ func (w *waitPolicy) recordHandler(hasStayed bool) {
 	}
 }
 
+func (w *waitPolicy) recordWait(duration time.Duration) { w.waitTime += duration }
+
 // advanceWindow reports whether a new window has started.
 func (w *waitPolicy) advanceWindow(now time.Duration) bool {
 	duration := now - w.windowStartedAt
@@ -53,7 +60,9 @@ func (w *waitPolicy) advanceWindow(now time.Duration) bool {
 		return false
 	}
 	w.windowStartedAt, w.processorCount = now, runtime.GOMAXPROCS(0)
-	w.stayedExcess *= float64(rateMemory) / float64(rateMemory+duration)
+	decay := float64(rateMemory) / float64(rateMemory+duration)
+	w.stayedExcess, w.waitTime = w.stayedExcess*decay, time.Duration(float64(w.waitTime)*decay)
 	w.shouldBlock = w.stayedExcess >= float64(rateMemory/maxMeanInterval) && w.countRunning() < w.processorCount
+	w.hasPriority = w.shouldBlock && w.waitTime >= minWaitTime
 	return true
 }

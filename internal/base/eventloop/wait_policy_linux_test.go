@@ -36,6 +36,20 @@ func TestLoopBlocksOnlyForFrequentHandlersThatStayWhileAProcessorIsIdle(t *testi
 	}
 }
 
+func TestSaturatedLoopHasNoPriority(t *testing.T) {
+	const interval = 100 * time.Microsecond
+	policy := waitPolicy{countRunning: func() int { return 0 }}
+	var now time.Duration
+	for _, waitTime := range []time.Duration{interval / 2, interval / 10, interval / 3} {
+		for endTime := now + time.Second; now < endTime; now += interval {
+			policy.recordHandler(true)
+			policy.recordWait(waitTime)
+			policy.advanceWindow(now)
+		}
+		require.Equal(t, waitTime > interval/4, policy.hasPriority, "waitTime = %v", waitTime)
+	}
+}
+
 func TestRunningCountIncludesTheCaller(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	require.Equal(t, 1, newWaitPolicy().countRunning())
@@ -58,25 +72,35 @@ func TestCloseEndsABlockedWait(t *testing.T) {
 	require.NoError(t, s.Close())
 	<-ended
 	p.Close()
-	require.Zero(t, p.waiterThread)
+	require.Zero(t, p.waiterThread.threadID)
 }
 
-func TestShortSliceIsRestoredAndKeepsTheNiceValue(t *testing.T) {
-	runtime.LockOSThread() // The thread ends with the test, because its nice value cannot be lowered again.
-	getAttributes := func() *unix.SchedAttr {
-		attributes, err := unix.SchedGetAttr(0, 0)
-		require.NoError(t, err)
-		return attributes
+func TestThreadPriorityIsRestoredAndKeepsAChosenNiceValue(t *testing.T) {
+	runtime.LockOSThread() // The thread ends with the test, because its nice value may be impossible to restore.
+	threadID := unix.Gettid()
+	for _, nice := range []int{0, 19} {
+		original := getAdjustableAttributes(threadID)
+		if original == nil {
+			t.Skip("the thread does not have the default policy")
+		}
+		original.Nice, original.Runtime = int32(nice), 0
+		if unix.SchedSetAttr(threadID, original, 0) != nil { // The test has started with a higher value.
+			continue
+		}
+		original = getAdjustableAttributes(threadID)
+		var thread priorityThread
+		thread.moveToThread(threadID)
+		adjusted, expectedNice := getAdjustableAttributes(threadID), nice
+		if nice == 0 && !thread.isNiceRefused {
+			expectedNice = raisedNice
+		}
+		require.EqualValues(t, expectedNice, adjusted.Nice)
+		if original.Runtime != 0 { // The kernel has a slice for each thread.
+			require.EqualValues(t, shortSlice, adjusted.Runtime)
+		}
+		thread.moveToThread(0)
+		restored := getAdjustableAttributes(threadID)
+		restored.Flags = original.Flags
+		require.Equal(t, original, restored)
 	}
-	require.NoError(t, unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), 19))
-	setThreadSlice(unix.Gettid(), 0) // A loop of an earlier test may have created the thread.
-	original := getAttributes()
-	if original.Runtime == 0 || original.Policy != unix.SCHED_NORMAL {
-		t.Skip("the kernel or the thread's policy has no time slice for each thread")
-	}
-	var thread shortSliceThread
-	thread.moveToThread(unix.Gettid())
-	require.EqualValues(t, shortSlice, getAttributes().Runtime)
-	thread.moveToThread(0)
-	require.Equal(t, original, getAttributes())
 }
