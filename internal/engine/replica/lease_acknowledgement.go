@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/engine/policy"
 )
 
 // The voters should all release an entry on time, or all postpone it (rule R9). If they disagree, a read needs the
@@ -136,9 +139,17 @@ func (e *Engine) writeAcknowledgement() {
 		p.holderStream.state.Records = append(p.holderStream.state.Records, record...)
 		arrivalAt := e.getRequiredArrivalTime(e.leases.acknowledger.pendingSchedule, r.getMargins().AcknowledgementShare, p.maxHolderRoundTrip)
 		// The farthest holders determine the lead, so they do not wait for the flush interval. The leader's release is needed last.
-		if e.leases.acknowledger.pendingSchedule.VisibleAt != 0 && r.voter == nil && p != r.leaderHint && e.clock.now.Add(p.roundTrip.GetEstimate()/2+e.flushInterval) > arrivalAt {
+		if e.leases.acknowledger.pendingSchedule.VisibleAt != 0 && r.voter == nil && p != r.leaderHint && e.clock.now.Add(p.roundTrip.GetEstimate()/2+e.flushInterval) > arrivalAt &&
+			!e.hasReleaseSlack(e.leases.acknowledger.pendingSchedule, p) {
 			e.allowEarlyFlush()
 		}
 		e.requireArrival(&group.flushDueAt, arrivalAt, p.roundTrip.GetEstimate())
 	}
+}
+
+// hasReleaseSlack reports whether the release of voter reaches every holder in time even if the acknowledgement waits for a flush.
+// Slow machines raise the lead and delay the intents, and an early flush for each of those would only add to their load.
+func (e *Engine) hasReleaseSlack(when rangelog.Schedule, voter *peer) bool {
+	neededTime := (voter.roundTrip.GetEstimate()+voter.maxHolderRoundTrip)/2 + policy.GetBatchingDelay(e.flushInterval)
+	return e.clock.wall.IsBounded() && time.Duration(when.VisibleAt-e.clock.wall.Latest) > neededTime
 }

@@ -2,11 +2,13 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
 )
 
 func TestAcknowledgementsAreDueTogetherOnlyAtVotersThatShareRanges(t *testing.T) {
@@ -44,4 +46,18 @@ func TestAcknowledgementsAreDueTogetherOnlyAtVotersThatShareRanges(t *testing.T)
 	require.Len(t, listDueVoters(50), len(e.peerList))
 	requireAcknowledgement(60, 0, 1)
 	require.Equal(t, []topology.NodeID{0, 1}, listDueVoters(60), "a tick separates the groups")
+}
+
+func TestAcknowledgementWaitsForAFlushOnlyIfTheReleaseHasSlack(t *testing.T) {
+	e := &Engine{flushInterval: 10 * time.Millisecond}
+	voter := &peer{maxHolderRoundTrip: 300 * time.Millisecond}
+	voter.roundTrip.AddSample(1, 200*time.Millisecond)
+	hasSlack := func(remaining time.Duration) bool {
+		return e.hasReleaseSlack(rangelog.Schedule{VisibleAt: int64(time.Hour + remaining)}, voter)
+	}
+	e.clock.wall = clock.Interval{Earliest: int64(time.Hour - time.Millisecond), Latest: int64(time.Hour)}
+	require.True(t, hasSlack(281*time.Millisecond))
+	require.False(t, hasSlack(280*time.Millisecond))
+	e.clock.wall = clock.Unbounded
+	require.False(t, hasSlack(time.Second))
 }
