@@ -162,8 +162,8 @@ func AppendIntent(buffer []byte, rangeID topology.RangeID, announced *rangelog.E
 }
 
 // ReadIntent decodes a record of any of the intent kinds.
-func (d *Decoder) ReadIntent() rangelog.Intent {
-	r, decoded := &d.body, rangelog.Intent{Position: d.ReadPosition()}
+func (d *Decoder) ReadIntent(position storage.Position) rangelog.Intent {
+	r, decoded := &d.body, rangelog.Intent{Position: position}
 	switch d.Kind {
 	case VoterIntentKind:
 		decoded.Restriction = &rangelog.Restriction{Voters: field.ReadVoters(r)}

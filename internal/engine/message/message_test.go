@@ -130,7 +130,7 @@ func FuzzDecoder(f *testing.F) {
 			if decode := decoders[d.Kind]; decode != nil {
 				decode(&d)
 			} else {
-				d.ReadIntent()
+				d.ReadIntent(d.ReadPosition())
 			}
 		}
 	})

@@ -42,7 +42,7 @@ func FuzzDecodeEntry(f *testing.F) {
 		}
 		d := message.NewDecoder(message.AppendIntent(nil, 0, decoded, 0, 0), 1)
 		d.ReadNext()
-		announced := d.ReadIntent()
+		announced := d.ReadIntent(d.ReadPosition())
 		for _, write := range decoded.Writes {
 			if !announced.Keys.HasHash(rangelog.HashKey(write.Key)) {
 				t.Fatalf("the intent lacks key %q", write.Key)

@@ -214,8 +214,10 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 	case message.ExclusionKind:
 		p.exclusionCause = policy.SlowCause(d.ReadExclusion())
 	case message.KeyIntentKind, message.RosterIntentKind, message.VoterIntentKind, message.SealIntentKind:
-		if announced := d.ReadIntent(); d.IsValid() && !filter.hasIntent(announced.Position) {
-			e.getReplica(d.Range).recordIntent(p, announced)
+		if position := d.ReadPosition(); !filter.hasIntent(position) {
+			if announced := d.ReadIntent(position); d.IsValid() {
+				e.getReplica(d.Range).recordIntent(p, announced)
+			}
 		}
 	case message.SettingsTimestampKind:
 		p.holderStream.settings.ReceiveTimestamp(d)

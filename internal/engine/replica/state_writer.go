@@ -14,6 +14,8 @@ import (
 const (
 	// maxUpdateBatchBytes is the size at which updates go to the store without waiting for the tick.
 	maxUpdateBatchBytes = 1 << 20
+	// maxSpareBatchCount covers the batches that are in progress at once while the store keeps up.
+	maxSpareBatchCount = 4
 	// urgentCheckpointInterval applies while a voter waits for a checkpoint.
 	urgentCheckpointInterval = 250 * time.Millisecond
 )
@@ -21,10 +23,8 @@ const (
 // stateWriter batches the updates of all ranges for the store. The protocol never waits for it: readers find
 // visible entries in memory until they are stored.
 type stateWriter struct {
-	updates          []storage.Update
-	storedMarks      []indexMark
-	changes          []changelog.Record
-	batchBytes       int64
+	updateBatch
+	spareBatches []updateBatch // Empty.
 	unstoredBytes    int64  // Of entries that are visible and not stored.
 	uncopiedLogBytes int64  // The sum over the replicas.
 	batchNumber      uint64 // Of the last submitted batch.
@@ -35,6 +35,41 @@ type stateWriter struct {
 	bytesSinceCheckpoint         int64
 	lastCheckpointAt, lastSyncAt clock.Instant
 	isSyncing, isSyncUrgent      bool
+}
+
+// updateBatch is the input of one task of StateQueue, which owns its arrays until it is done.
+type updateBatch struct {
+	updates     []storage.Update
+	storedMarks []indexMark
+	changes     []changelog.Record
+	batchBytes  int64
+}
+
+// takeBatch returns the queued updates, and starts the next batch.
+func (w *stateWriter) takeBatch() (taken updateBatch) {
+	taken, w.updateBatch = w.updateBatch, updateBatch{}
+	if count := len(w.spareBatches); count > 0 {
+		w.updateBatch, w.spareBatches[count-1], w.spareBatches = w.spareBatches[count-1], updateBatch{}, w.spareBatches[:count-1]
+	}
+	w.batchNumber++
+	return taken
+}
+
+// recycleBatch keeps the arrays of a stored batch, and nothing that they refer to.
+func (w *stateWriter) recycleBatch(stored updateBatch) {
+	if len(w.spareBatches) < maxSpareBatchCount {
+		clear(stored.updates)
+		clear(stored.changes)
+		w.spareBatches = append(w.spareBatches, updateBatch{updates: stored.updates[:0], storedMarks: stored.storedMarks[:0], changes: stored.changes[:0]})
+	}
+}
+
+// addStoredMark keeps one mark for consecutive entries of a range.
+func (b *updateBatch) addStoredMark(mark indexMark) {
+	if count := len(b.storedMarks); count > 0 && b.storedMarks[count-1].replica == mark.replica && b.storedMarks[count-1].generation == mark.generation {
+		b.storedMarks = b.storedMarks[:count-1]
+	}
+	b.storedMarks = append(b.storedMarks, mark)
 }
 
 // indexMark remembers a log index for the time when storage work completes.
@@ -55,7 +90,7 @@ func (r *replica) storeEntry(next *rangelog.Entry, previous storage.Position) {
 	}
 	e.queueUpdate(update)
 	r.queueChange(next, previous)
-	e.stateWriter.storedMarks = append(e.stateWriter.storedMarks, indexMark{r, r.generation, next.Index})
+	e.stateWriter.addStoredMark(indexMark{r, r.generation, next.Index})
 	e.stateWriter.batchBytes += next.GetMemorySize()
 	e.stateWriter.unstoredBytes += next.GetMemorySize()
 	e.counters.AppliedEntryCount++
@@ -78,14 +113,11 @@ func (e *Engine) submitUpdates() {
 
 // runAfterUpdates stores the queued updates, and then runs work, if any, before any later update.
 func (e *Engine) runAfterUpdates(work func() error, done func()) {
-	updates, marks, batchBytes := e.stateWriter.updates, e.stateWriter.storedMarks, e.stateWriter.batchBytes
-	e.stateWriter.updates, e.stateWriter.storedMarks, e.stateWriter.batchBytes = make([]storage.Update, 0, len(updates)), make([]indexMark, 0, len(marks)), 0
-	e.stateWriter.batchNumber++
-	changes, batchNumber := e.stateWriter.changes, e.stateWriter.batchNumber
-	e.stateWriter.changes = make([]changelog.Record, 0, len(changes))
+	batch := e.stateWriter.takeBatch()
+	updates, marks, batchBytes, batchNumber := batch.updates, batch.storedMarks, batch.batchBytes, e.stateWriter.batchNumber
 	e.options.DiskLedger.AddUnstoredBytes(batchBytes)
 	e.run(StateQueue, func() error {
-		e.options.Changes.Append(e.GetKeyspace(), changes, e.ReadWallTime) // First, so that a killed process leaves no gap.
+		e.options.Changes.Append(e.GetKeyspace(), batch.changes, e.ReadWallTime) // First, so that a killed process leaves no gap.
 		e.archiveDictionaries(updates)
 		if err := e.applyBatch(updates, batchNumber); err != nil {
 			return fmt.Errorf("apply %d updates to the store: %w", len(updates), err)
@@ -112,6 +144,7 @@ func (e *Engine) runAfterUpdates(work func() error, done func()) {
 				r.voter.packLogs()
 			}
 		}
+		e.stateWriter.recycleBatch(batch)
 		done()
 	})
 }
