@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -124,14 +125,28 @@ type decoder struct {
 	frame   []byte
 }
 
-var decoders sync.Pool
+// Each decoder has its own copy of each dictionary. An event loop changes its processor often, and would use all those of the pool in turn.
+var (
+	preferredDecoder atomic.Pointer[decoder]
+	otherDecoders    sync.Pool
+)
 
 func acquireDecoder() (*decoder, error) {
-	if pooled, _ := decoders.Get().(*decoder); pooled != nil && len(pooled.numbers) < maxDecoderDictionaryCount {
-		return pooled, nil
+	idle := preferredDecoder.Swap(nil)
+	if idle == nil {
+		idle, _ = otherDecoders.Get().(*decoder)
+	}
+	if idle != nil && len(idle.numbers) < maxDecoderDictionaryCount {
+		return idle, nil
 	}
 	reader, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxValueSize))
 	return &decoder{Decoder: reader, numbers: map[*Dictionary]uint32{}}, err
+}
+
+func (c *decoder) releaseDecoder() {
+	if !preferredDecoder.CompareAndSwap(nil, c) {
+		otherDecoders.Put(c)
+	}
 }
 
 func (c *decoder) getNumber(dictionary *Dictionary) (uint32, error) {
@@ -157,7 +172,7 @@ func (d *Dictionary) appendPlainValue(buffer, compressed []byte) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	defer decoders.Put(c)
+	defer c.releaseDecoder()
 	header := zstd.Header{SingleSegment: true, HasFCS: true, FrameContentSize: uint64(plainSize)}
 	if header.DictionaryID, err = c.getNumber(d); err != nil {
 		return nil, err
