@@ -30,8 +30,9 @@ func (r *replica) cacheDictionaries(next *rangelog.Entry) {
 		return // A read that needs one reports the error.
 	}
 	r.dictionaries.Store(&set)
-	if e.compression.candidate == nil { // Ranges that share a dictionary share its tables in the processor's cache.
-		e.compression.candidate = set.GetCurrent()
+	// Ranges that share a dictionary share its tables in the processor's cache.
+	if current := set.GetCurrent(); current != nil && current.IsPreferredTo(e.compression.candidate) {
+		e.compression.candidate = current
 	}
 }
 

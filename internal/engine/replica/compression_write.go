@@ -159,7 +159,7 @@ func (v *voter) compressWrites(p *proposal, writes []storage.Write, entryIndex u
 				write.Value, write.Encoding, state.lastUseIndexes[current.ID] = compressed, write.Encoding.GetCompressed(), entryIndex
 			}
 		}
-		if candidate := e.compression.candidate; candidate != nil && candidate != current && work < maxCompressionWork && state.trial.AddValue(candidate, plain, len(write.Value)) {
+		if candidate := e.compression.candidate; candidate != nil && candidate != current && work < maxCompressionWork && state.trial.AddValue(candidate, current, plain, len(write.Value)) {
 			work += compressionWork * len(plain)
 		}
 	}

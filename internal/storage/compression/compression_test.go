@@ -153,11 +153,33 @@ func TestOnlyAClearImprovementReplacesADictionary(t *testing.T) {
 	require.Nil(t, new(Registry).TrainCandidate(cards, current))
 	var againstPlain, againstItself Trial
 	for _, card := range cards {
-		againstPlain.AddValue(current, card, len(card))
-		againstItself.AddValue(current, card, current.getStoredSize(card))
+		againstPlain.AddValue(current, nil, card, len(card))
+		againstItself.AddValue(current, current, card, current.getStoredSize(card))
 	}
 	require.Same(t, current, againstPlain.Winner)
 	require.Nil(t, againstItself.Winner)
+}
+
+func TestRangesSettleOnTheLowerOfTwoEquallyGoodDictionaries(t *testing.T) {
+	runTrial := func(candidate, current *Dictionary, values [][]byte) *Dictionary {
+		var trial Trial
+		for index := 0; trial.skippedBytes == 0; index++ {
+			trial.AddValue(candidate, current, values[index], current.getStoredSize(values[index]))
+		}
+		return trial.Winner
+	}
+	lower, higher := getCardDictionary(), new(Registry).TrainCandidate(generateCards(5000, DefaultSampleCount, false), nil)
+	if higher.ID < lower.ID {
+		lower, higher = higher, lower
+	}
+	cards := generateCards(1e6, 100, false)
+	require.Same(t, lower, runTrial(lower, higher, cards))
+	require.Nil(t, runTrial(higher, lower, cards))
+	require.Nil(t, runTrial(lower, higher, slices.Repeat([][]byte{generateRandomBytes(1, 2000)}, 100)), "neither shrinks the values")
+
+	worse := new(Registry).TrainCandidate(generateCards(0, 2*MinSharingCount, false), nil)
+	worse.ID = 0
+	require.Nil(t, runTrial(worse, higher, cards))
 }
 
 func TestSetsShareDictionariesAndAreBounded(t *testing.T) {

@@ -70,6 +70,15 @@ func (d *Dictionary) getStoredSize(value []byte) int {
 // isImprovement requires a margin, because each further dictionary takes memory and cache at every holder.
 func isImprovement(candidateBytes, currentBytes int) bool { return candidateBytes <= currentBytes*9/10 }
 
+// IsPreferredTo reports whether d replaces an equally good other, which may be nil. Leaders that train at the same time
+// thus settle on one dictionary. A holder decompresses twice as fast with 16 in use as with 80 (journal/applied-write.md).
+func (d *Dictionary) IsPreferredTo(other *Dictionary) bool { return other == nil || d.ID < other.ID }
+
+// isEquallyGood allows for the differences between dictionaries of the same data.
+func isEquallyGood(candidateBytes, currentBytes int) bool {
+	return candidateBytes <= currentBytes*103/100
+}
+
 // TrainCandidate returns a dictionary that compresses samples clearly better than current, which may be nil, or else nil.
 func (r *Registry) TrainCandidate(samples [][]byte, current *Dictionary) *Dictionary {
 	candidate, err := r.InternDictionary(Train(samples))
@@ -91,14 +100,16 @@ type Trial struct {
 	// Winner is a candidate that the range should adopt.
 	Winner *Dictionary
 
-	candidate                                *Dictionary
-	plainBytes, currentBytes, candidateBytes int
-	valueCount                               int
-	skippedBytes                             int // Still to be skipped.
+	candidate  *Dictionary
+	plainBytes int
+	// These are the sizes of the compared values: plain, as stored, and with candidate.
+	comparedBytes, currentBytes, candidateBytes int
+	valueCount                                  int
+	skippedBytes                                int // Still to be skipped.
 }
 
-// AddValue takes a value that the range stores in storedSize bytes, and reports whether it has compressed it.
-func (t *Trial) AddValue(candidate *Dictionary, value []byte, storedSize int) (isCompressed bool) {
+// AddValue takes a value that the range stores in storedSize bytes, and reports whether it has compressed it. current may be nil.
+func (t *Trial) AddValue(candidate, current *Dictionary, value []byte, storedSize int) (isCompressed bool) {
 	if candidate != t.candidate {
 		*t = Trial{candidate: candidate}
 	}
@@ -107,11 +118,13 @@ func (t *Trial) AddValue(candidate *Dictionary, value []byte, storedSize int) (i
 		return false
 	}
 	if isCompressed = t.valueCount%trialStride == 0; isCompressed {
-		t.currentBytes, t.candidateBytes = t.currentBytes+storedSize, t.candidateBytes+candidate.getStoredSize(value)
+		t.comparedBytes, t.currentBytes, t.candidateBytes = t.comparedBytes+len(value), t.currentBytes+storedSize, t.candidateBytes+candidate.getStoredSize(value)
 	}
 	if t.valueCount, t.plainBytes = t.valueCount+1, t.plainBytes+len(value); t.plainBytes >= trialSizeFactor*candidate.GetSize() {
 		next := Trial{candidate: candidate, skippedBytes: skipFactor * t.plainBytes}
-		if isImprovement(t.candidateBytes, t.currentBytes) {
+		// Values that no dictionary shrinks would make any two seem equally good.
+		isInUse := current != nil && isImprovement(t.currentBytes, t.comparedBytes)
+		if isImprovement(t.candidateBytes, t.currentBytes) || isInUse && candidate.IsPreferredTo(current) && isEquallyGood(t.candidateBytes, t.currentBytes) {
 			next.Winner = candidate
 		}
 		*t = next

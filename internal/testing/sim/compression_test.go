@@ -13,6 +13,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/storage/compression"
 )
 
 func useDocuments(chosen *settings) { chosen.hasDocuments = true }
@@ -181,6 +182,33 @@ func TestDictionarySurvivesLossOfAnyMinority(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestLeadersThatTrainTogetherSettleOnOneDictionary(t *testing.T) {
+	t.Parallel()
+	chosen := getScenarioSettings(3, 1)
+	chosen.hasDocuments, chosen.rangeCount = true, 8
+	result := runScript(1, getTraceOutput(), chosen, func(s *simulation) {
+		s.waitUntilServing()
+		for range 12 {
+			for index := range 8 * documentCount {
+				s.setDocument(s.getNode(4).process, s.getDocument(index))
+			}
+			s.runFor(100 * time.Millisecond)
+		}
+		storedIDs, currentIDs := map[compression.DictionaryID]bool{}, map[compression.DictionaryID]bool{}
+		for rangeID := range topology.RangeID(chosen.rangeCount) {
+			set, _ := s.readStoredDictionaries(s.getNode(4), rangeID)
+			for _, member := range set {
+				storedIDs[member.ID] = true
+			}
+			currentIDs[set.GetCurrent().ID] = true
+		}
+		require.Greater(t, len(storedIDs), 1, "several leaders have trained a dictionary")
+		require.Len(t, currentIDs, 1)
+		s.checkDocuments()
+	})
+	require.Nil(t, result.Violation)
 }
 
 const defaultDocumentRunCount = 5
