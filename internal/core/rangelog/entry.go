@@ -77,11 +77,12 @@ type MembershipChange struct {
 type Entry struct {
 	storage.Position
 	Schedule
+	Keys KeySet
+	// summary is set when the entry first joins a committed log. A search reads no later field, and so one cache line.
+	summary *BlockSummary
 	// Stamp has the timestamp if that is not VisibleAt. The entry is not visible before it either.
 	Stamp       Schedule
-	Keys        KeySet
-	summary     *BlockSummary // Set when the entry first joins a committed log.
-	SealedUntil int64         // Seal.Until of a SealEntry, and otherwise zero.
+	SealedUntil int64 // Seal.Until of a SealEntry, and otherwise zero.
 	ExpirationEffects
 	Writes []storage.Write
 

@@ -161,7 +161,7 @@ func AppendIntent(buffer []byte, rangeID topology.RangeID, announced *rangelog.E
 	return finishRecord(buffer, offset, 0)
 }
 
-// ReadIntent decodes a record of any of the intent kinds.
+// ReadIntent decodes the rest of a record of any of the intent kinds, after ReadPosition has returned position.
 func (d *Decoder) ReadIntent(position storage.Position) rangelog.Intent {
 	r, decoded := &d.body, rangelog.Intent{Position: position}
 	switch d.Kind {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/cpucache"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/logstore/index"
 	"github.com/leasekv/leasekv/internal/storage/logstore/record"
@@ -276,6 +277,19 @@ func (s *Store) publishMoves() error {
 	return err
 }
 
+// prefetchMoves loads what applyMoves changes for the first PrefetchKeyCount moves into the processor's cache.
+func (s *Store) prefetchMoves(moves []move) {
+	s.prefetchEntries(len(moves), func(index int) indexKey {
+		s.cache.PrefetchBucket(moves[index].key)
+		return moves[index].indexKey
+	})
+	for index := range min(len(moves), PrefetchKeyCount) {
+		if item := s.cache.FindRingSuffix(moves[index].key); item != nil {
+			cpucache.Prefetch(&item[0])
+		}
+	}
+}
+
 // applyMoves logs and applies the moves whose records are still live, as one update.
 func (s *Store) applyMoves(moves []move) error {
 	s.writeMutex.Lock()
@@ -286,7 +300,7 @@ func (s *Store) applyMoves(moves []move) error {
 	batch := s.getEmptyBatch()
 	for moveIndex := range moves {
 		if moveIndex%PrefetchKeyCount == 0 {
-			s.prefetchEntries(len(moves)-moveIndex, func(distance int) indexKey { return moves[moveIndex+distance].indexKey })
+			s.prefetchMoves(moves[moveIndex:])
 		}
 		pending := &moves[moveIndex]
 		found := s.findMovedEntry(pending)
