@@ -24,10 +24,10 @@ const (
 // visible entries in memory until they are stored.
 type stateWriter struct {
 	updateBatch
-	spareBatches []updateBatch // Empty.
-	unstoredBytes    int64  // Of entries that are visible and not stored.
-	uncopiedLogBytes int64  // The sum over the replicas.
-	batchNumber      uint64 // Of the last submitted batch.
+	spareBatches     []updateBatch // Empty.
+	unstoredBytes    int64         // Of entries that are visible and not stored.
+	uncopiedLogBytes int64         // The sum over the replicas.
+	batchNumber      uint64        // Of the last submitted batch.
 	// lastDiscardedBatchNumber is at least the discardedBatchNumber of each replica whose updates may be omitted.
 	lastDiscardedBatchNumber atomic.Uint64
 
