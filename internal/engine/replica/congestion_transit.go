@@ -42,10 +42,12 @@ func (e *Engine) isFailoverRecent() bool {
 	return e.lastVoterFailureAt != 0 && e.clock.now.Sub(e.lastVoterFailureAt) < e.timing.Period
 }
 
-// getTransitDelay returns the longest queueing delay of the entries that leader proposes.
+// getTransitDelay returns the longest queueing delay of the entries that leader proposes. It omits the jitter of the path,
+// which delays lease messages too, and so is no queue of writes.
 func (e *Engine) getTransitDelay(leader *peer) (delay time.Duration) {
 	for _, path := range leader.transitPaths {
-		delay = max(delay, path.GetQueueDelay(e.clock.now))
+		jitter := max(leader.jitter.GetEstimate(e.clock.now), path.source.jitter.GetEstimate(e.clock.now))
+		delay = max(delay, path.GetQueueDelay(e.clock.now)-jitter)
 	}
 	return delay
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/dev/wan"
+	"github.com/leasekv/leasekv/internal/network/transport"
 )
 
 // TestStolenCPUTimeLimitsOnlyExcessWrites steps from idle to writeRate on three voters and one other holder.
@@ -94,5 +95,27 @@ func TestLeasesOutlastRecurringStalls(t *testing.T) {
 		slices.Sort(reads.latencies)
 		assert.Zero(t, reads.failureCount)
 		assert.Less(t, reads.latencies[len(reads.latencies)*99/100], maxStall)
+	})
+}
+
+// TestVaryingPacketDelayLimitsNoWrite delays each node's packets by up to 100 ms for half of the time, as the tunnel of a machine with steal does.
+func TestVaryingPacketDelayLimitsNoWrite(t *testing.T) {
+	t.Parallel()
+	const loadTime = 12 * time.Second
+	runOnTopology(t, "world8", func(s *simulation) {
+		for _, n := range s.nodes {
+			s.stealCPUTimeInBursts(n, 0.1, 20*time.Millisecond, loadTime)
+			for start := s.drawDuration(0, time.Second); start < loadTime; {
+				duration := s.drawDuration(300*time.Millisecond, 1500*time.Millisecond)
+				fault := linkFault{delay: s.drawDuration(0, 100*time.Millisecond), isAffected: func(from, to *node, _ transport.Channel) bool { return from == n || to == n }}
+				s.schedule(start, func() { s.addLinkFault(duration, fault) })
+				start += duration + s.drawDuration(0, 2*duration)
+			}
+		}
+		writes := startOpenLoad(s, s.nodes, 3000, 2048)
+		s.runFor(loadTime / 2)
+		writes.rate *= 2
+		s.runFor(loadTime / 2)
+		assert.Zero(t, writes.failureCount, "writes %v", writes)
 	})
 }
