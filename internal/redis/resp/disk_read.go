@@ -50,8 +50,12 @@ func (r *diskReader) readBefore(deadline time.Time, slot topology.Slot, keys [][
 	defer timer.Stop()
 	select {
 	case r.semaphore <- struct{}{}:
-	case <-timer.C:
-		return clock.Unbounded, false, errDiskReadTimeout
+	default: // After a stall of the process, one select could choose the timer although a thread is available.
+		select {
+		case r.semaphore <- struct{}{}:
+		case <-timer.C:
+			return clock.Unbounded, false, errDiskReadTimeout
+		}
 	}
 	read := &diskRead{keys: make([][]byte, len(keys)), records: make([]storage.Record, len(keys)), buffer: *buffer, done: make(chan struct{})}
 	for index, key := range keys {

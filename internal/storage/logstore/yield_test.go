@@ -117,7 +117,8 @@ func TestPrefetchStartsDiskReadsOnlyAfterMiss(t *testing.T) {
 	for missCount := range 2 {
 		fileSystem.pendingCount = missCount
 		requireValue(t, store, 0, value)
-		fileSystem.prefetchCount = 0 // The read has started its own.
+		storagetest.RequireEqual(t, "prefetch count of the read", fileSystem.prefetchCount, missCount)
+		fileSystem.prefetchCount = 0
 		for range 2 * diskPrefetchesPerMiss {
 			store.PrefetchKeys(make([]topology.RangeID, len(keys)), keys, make([][]byte, len(keys)))
 		}
