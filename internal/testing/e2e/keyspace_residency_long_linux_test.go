@@ -35,6 +35,9 @@ import (
 // residencyMarker is in each key and value of the keyspace. Compression leaves its first occurrence in a block unchanged.
 const residencyMarker = "Zq7xK2vR9mW4"
 
+// capturedClusterOptions keep the nodes from using UDP, whose packets are encrypted even without TLS.
+var capturedClusterOptions = devcluster.Options{Settings: []string{"lease_transport=tcp"}}
+
 const ownNetworkVariable = "LEASEKV_TEST_HAS_OWN_NETWORK"
 
 // runInOwnNetwork repeats the test in a new network namespace, and reports whether this process is that repetition.
@@ -59,6 +62,8 @@ func runInOwnNetwork(t *testing.T) (isInside bool) {
 	return false
 }
 
+const protocolOffset, tcpFlagsOffset, synFlag = 9, 13, 2
+
 // packetEndpoint is a TCP or UDP socket on the loopback interface. Connections of different processes can share a local port.
 type packetEndpoint struct {
 	protocol byte
@@ -66,47 +71,54 @@ type packetEndpoint struct {
 	port, remotePort uint16
 }
 
-// markerCapture counts the packets with residencyMarker that each site's process sends or receives.
+// markerCapture counts the packets with marker that each site's process sends or receives.
 type markerCapture struct {
 	t       *testing.T
 	cluster *devcluster.Cluster
+	marker  string
 	// sitesByEndpoint has "" for a socket of a client.
 	sitesByEndpoint    map[packetEndpoint]string
 	packetCountsBySite map[string]int
 }
 
 // startCapture returns a function that ends the capture and returns the counts.
-func startCapture(t *testing.T, cluster *devcluster.Cluster) func() map[string]int {
+func startCapture(t *testing.T, cluster *devcluster.Cluster, marker string) func() map[string]int {
 	descriptor, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, int(binary.NativeEndian.Uint16([]byte{unix.ETH_P_IP >> 8, 0})))
 	require.NoError(t, err)
 	require.NoError(t, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 256<<20))
-	socket, capture := os.NewFile(uintptr(descriptor), "capture"), &markerCapture{t, cluster, map[packetEndpoint]string{}, map[string]int{}}
+	socket, capture := os.NewFile(uintptr(descriptor), "capture"), &markerCapture{t, cluster, marker, map[packetEndpoint]string{}, map[string]int{}}
 	var reader sync.WaitGroup
+	var inspectedCount, datagramCount atomic.Int64
 	reader.Go(func() {
 		buffer := make([]byte, 1<<17)
 		for size, err := socket.Read(buffer); err == nil; size, err = socket.Read(buffer) {
-			capture.inspectPacket(buffer[:size])
+			if capture.inspectPacket(buffer[:size]); buffer[protocolOffset] == unix.IPPROTO_UDP {
+				datagramCount.Add(1)
+			}
+			inspectedCount.Add(1)
 		}
 	})
 	return func() map[string]int {
 		statistics, err := unix.GetsockoptTpacketStats(descriptor, unix.SOL_PACKET, unix.PACKET_STATISTICS)
-		require.NoError(t, errors.Join(err, socket.Close()))
-		reader.Wait()
+		require.NoError(t, err)
 		require.Zero(t, statistics.Drops, "the capture has lost packets")
+		require.Eventually(t, func() bool { return inspectedCount.Load() >= int64(statistics.Packets) }, time.Minute, 10*time.Millisecond)
+		require.NoError(t, socket.Close())
+		reader.Wait()
+		require.Zero(t, datagramCount.Load(), "the capture cannot search UDP packets")
 		t.Logf("of %d packets, these have the keyspace's data, by site: %v", statistics.Packets, capture.packetCountsBySite)
 		return capture.packetCountsBySite
 	}
 }
 
 func (c *markerCapture) inspectPacket(packet []byte) {
-	const protocolOffset, tcpFlagsOffset, synFlag = 9, 13, 2
 	protocol, segment := packet[protocolOffset], packet[packet[0]&0xf*4:]
 	source := packetEndpoint{protocol, binary.BigEndian.Uint16(segment), binary.BigEndian.Uint16(segment[2:])}
 	destination := packetEndpoint{protocol, source.remotePort, source.port}
 	if protocol == unix.IPPROTO_TCP && segment[tcpFlagsOffset] == synFlag { // Another process may have had the port.
 		delete(c.sitesByEndpoint, source)
 	}
-	if !bytes.Contains(segment, []byte(residencyMarker)) {
+	if !bytes.Contains(segment, []byte(c.marker)) {
 		return
 	}
 	for _, endpoint := range []packetEndpoint{source, destination} {
@@ -152,14 +164,14 @@ func (c *markerCapture) findSocketOwners() {
 	}
 }
 
-func listFilesWithMarker(t *testing.T, node devcluster.Node) (paths []string) {
+func listFilesWithMarker(t *testing.T, node devcluster.Node, marker string) (paths []string) {
 	for _, root := range []string{node.DataDirectory, node.RuntimeDirectory, node.LogPath} {
 		require.NoError(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 			if err != nil || !entry.Type().IsRegular() {
 				return err
 			}
 			content, err := os.ReadFile(path)
-			if bytes.Contains(content, []byte(residencyMarker)) {
+			if bytes.Contains(content, []byte(marker)) {
 				paths = append(paths, path)
 			}
 			return err
@@ -172,33 +184,39 @@ func TestKeyspaceDataReachesNoOtherSiteUnderFaults(t *testing.T) {
 	if t.Parallel(); !runInOwnNetwork(t) {
 		return
 	}
-	cluster := startRegions(t, devcluster.Options{})
-	finishCapture, stopLoad := startCapture(t, cluster), startResidencyLoad(t, cluster)
+	cluster := startRegions(t, capturedClusterOptions)
+	finishCapture := startCapture(t, cluster, residencyMarker)
+	writeCount, stopLoad := startResidencyLoad(t, cluster, func() string { return residencyMarker })
 	injectResidencyFaults(t, cluster)
-	require.Positive(t, stopLoad(), "no write has succeeded")
+	stopLoad()
+	require.Positive(t, writeCount.Load(), "no write has succeeded")
 	runDataCommand(t, cluster, "backup", "create", "--keyspace=india", "--to", t.TempDir())
 	require.NotContains(t, runDataCommand(t, cluster, "export"), residencyMarker)
 	require.NotContains(t, runDataCommand(t, cluster, "status", "--json"), residencyMarker)
-	packetCounts := finishCapture()
+	requireMarkerOnlyInIndia(t, cluster, residencyMarker, finishCapture())
+}
+
+// requireMarkerOnlyInIndia kills the nodes, and then searches their files.
+func requireMarkerOnlyInIndia(t *testing.T, cluster *devcluster.Cluster, marker string, packetCounts map[string]int) {
 	for _, node := range cluster.Nodes {
 		require.NoError(t, cluster.KillNode(t.Context(), node.Name))
 		// That the members have the marker shows that the search would find a leak.
-		paths, isMember := listFilesWithMarker(t, node), slices.Contains(indiaSites, node.Site)
+		paths, isMember := listFilesWithMarker(t, node, marker), slices.Contains(indiaSites, node.Site)
 		assert.Equal(t, isMember, len(paths) > 0, "files of %s with the marker: %q", node.Name, paths)
 		assert.Equal(t, isMember, packetCounts[node.Site] > 0, "packets of %s with the marker: %d", node.Site, packetCounts[node.Site])
 	}
 }
 
-// startResidencyLoad runs clients in India, and scans at the other sites. stopLoad returns the number of successful writes.
-func startResidencyLoad(t *testing.T, cluster *devcluster.Cluster) (stopLoad func() int64) {
+// startResidencyLoad runs clients in India, and scans at the other sites. writeCount counts the successful writes.
+func startResidencyLoad(t *testing.T, cluster *devcluster.Cluster, getMarker func() string) (writeCount *atomic.Int64, stopLoad func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var workers sync.WaitGroup
-	var writeCount atomic.Int64
-	startWorker := func(runStep func(ctx context.Context, key string) error) {
+	writeCount = new(atomic.Int64)
+	startWorker := func(runStep func(ctx context.Context, key, marker string) error) {
 		workers.Go(func() {
 			for index := 0; retry.Sleep(ctx, 20*time.Millisecond) == nil; index++ {
 				stepContext, cancel := context.WithTimeout(ctx, time.Second)
-				if runStep(stepContext, fmt.Sprintf("in:{%d}%s", index%50, residencyMarker)) == nil {
+				if marker := getMarker(); runStep(stepContext, fmt.Sprintf("in:{%d}%s", index%50, marker), marker) == nil {
 					writeCount.Add(1)
 				}
 				cancel()
@@ -206,28 +224,28 @@ func startResidencyLoad(t *testing.T, cluster *devcluster.Cluster) (stopLoad fun
 		})
 	}
 	for _, connection := range []*redis.Client{connectToNode(t, cluster, "chennai-0"), connectToProxy(t, cluster, "mumbai"), connectToProxy(t, cluster, "delhi")} {
-		startWorker(func(ctx context.Context, key string) error {
+		startWorker(func(ctx context.Context, key, marker string) error {
 			connection.Get(ctx, key)
 			connection.Scan(ctx, 0, "", 100)
 			_, _ = connection.TxPipelined(ctx, func(p redis.Pipeliner) error { p.Get(ctx, "{0}"); p.Del(ctx, key); return nil }) // It is refused.
-			return connection.Set(ctx, key, residencyMarker, 0).Err()
+			return connection.Set(ctx, key, marker, 0).Err()
 		})
 	}
 	for _, site := range indiaSites {
 		connected := connectGoClient(t, cluster, site)
-		startWorker(func(ctx context.Context, key string) error {
+		startWorker(func(ctx context.Context, key, marker string) error {
 			_, _ = connected.GetMany(ctx, key) // Faults make it fail.
-			return connected.Set(ctx, key, []byte(residencyMarker), time.Minute)
+			return connected.Set(ctx, key, []byte(marker), time.Minute)
 		})
 	}
 	for _, connection := range []*redis.Client{connectToNode(t, cluster, "paris-0"), connectToProxy(t, cluster, "london")} {
-		startWorker(func(ctx context.Context, key string) error {
-			connection.Set(ctx, strings.TrimSuffix(strings.TrimPrefix(key, "in:"), residencyMarker), "global", 0)
+		startWorker(func(ctx context.Context, key, marker string) error {
+			connection.Set(ctx, strings.TrimSuffix(strings.TrimPrefix(key, "in:"), marker), "global", 0)
 			assert.NotContains(t, connection.Scan(ctx, 0, "", 1000).String(), residencyMarker)
 			return errors.New("not a regional write")
 		})
 	}
-	return func() int64 { cancel(); workers.Wait(); return writeCount.Load() }
+	return writeCount, func() { cancel(); workers.Wait() }
 }
 
 // injectResidencyFaults runs each fault once, in a seeded order. All outlast a lease, so clients and nodes seek other sources.
