@@ -175,7 +175,7 @@ func (v *voter) sortProposalsByArrival() {
 func (v *voter) limitExpiryTime(until int64) int64 {
 	e := v.replica.engine
 	wasPaused := e.maintenance.expiry.lastPauseAt != 0 && e.clock.now.Sub(e.maintenance.expiry.lastPauseAt) < e.timing.GetMaxRoundTrip() // No round trip is measured then.
-	if wasPaused || e.clock.now.Sub(v.leader.electedAt) < e.grants.maxHolderRoundTrip+e.timing.GetRenewalInterval() {
+	if wasPaused || v.awaitsResends() {
 		return 0
 	}
 	protectExpiration := func(p *proposal) { until = min(until, v.findProtectedExpiration(p, until)-1) }
@@ -186,6 +186,14 @@ func (v *voter) limitExpiryTime(until int64) int64 {
 		protectExpiration(write.proposal)
 	}
 	return v.limitExpiryTimeByOwnWrites(until)
+}
+
+// awaitsResends reports whether writes that were sent to the previous leader may still arrive. A backlog takes several round trips,
+// so the wait ends one round trip after the last resend. It is bounded, because reads of the expiring keys wait too.
+func (v *voter) awaitsResends() bool {
+	e, electedAt := v.replica.engine, v.leader.electedAt
+	lastActivityAt := min(max(electedAt, e.leadership.lastResendAt), electedAt.Add(e.timing.Period/2))
+	return e.clock.now.Sub(lastActivityAt) < e.grants.maxHolderRoundTrip+e.timing.GetRenewalInterval()
 }
 
 // limitExpiryTimeByOwnWrites covers every state of this node's own writes between their arrival and their acceptance: in the window,

@@ -65,6 +65,8 @@ type leaderState struct {
 	// replacedExpirations has the expiration times of the expired records that were deleted or overwritten, for refuseLateRenewal.
 	replacedExpirations recentMap[rangelog.KeyHash, int64]
 	lastTransferAt      clock.Instant
+	// lastResendAt is when a resent proposal of any range last arrived. The ranges share the streams of their origins.
+	lastResendAt clock.Instant
 }
 
 func (v *voter) startLeading() {

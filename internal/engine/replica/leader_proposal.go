@@ -89,6 +89,9 @@ func (r *replica) receiveProposal(p *proposal) {
 		p.Arrival = current
 	}
 	e.leadership.proposalBytes += p.getMemorySize()
+	if p.IsResent {
+		e.leadership.lastResendAt = e.clock.now
+	}
 	if p.needsPauseCheck {
 		e.clock.pause.check.neededAt = p.receivedAt
 	}

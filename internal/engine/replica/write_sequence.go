@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/engine/message"
@@ -36,10 +37,11 @@ func (e *Engine) decodePosition(request *command.Request, submission message.Sub
 	}
 }
 
-// getSubmission returns the fields of a proposal of op. Any wait in a window is reported, since its arrival precedes that.
+// getSubmission returns the fields of a proposal of op. Any wait at this node before the write left it is reported, since its arrival precedes that.
 func (op *operation) getSubmission() message.Submission {
 	var waitTime time.Duration
-	if op.waitTime >= command.MinReportedWait || op.ticket != nil {
+	heldTime := cmp.Or(op.firstSentAt, op.replica.engine.clock.now).Sub(op.arrivedAt)
+	if max(op.waitTime, heldTime) >= command.MinReportedWait {
 		waitTime = max(op.waitTime, command.MinReportedWait)
 	}
 	return message.Submission{

@@ -129,6 +129,33 @@ var renewalScenarios = []scenario{
 		s.crashNode(s.getNode(1))
 		s.requireReply(renewal, formatInteger(1))
 	}},
+	{"new-leader-waits-while-resends-arrive", 3, 2, useDistantOrigin, func(s *simulation) {
+		s.runUntilRenewalTime()
+		renewal := s.startTemplate(4, "PERSIST key")
+		s.runFor(s.maxLatency - 10*time.Millisecond)
+		s.crashNode(s.getNode(1))
+		// As behind a backlog, one resend takes most of the round trip for which the leader waits, and the renewal takes longer.
+		for index, delay := range []time.Duration{300 * time.Millisecond, 400 * time.Millisecond} {
+			s.addLinkFault(time.Hour, linkFault{delay: delay, isAffected: func(from, _ *node, channel transport.Channel) bool {
+				return from.id == topology.NodeID(4+index) && channel == transport.RequestChannel
+			}})
+		}
+		s.startWrite(5, 1)
+		s.requireReply(renewal, formatInteger(1))
+	}},
+	{"held-renewal-finds-key-or-is-refused", 3, 1, func(chosen *settings) {
+		useDistantVoters(chosen)
+		addNeighbor(chosen)
+	}, func(s *simulation) {
+		s.runUntilLockMargin(renewalMargin + s.maxLatency) // A voter becomes its origin.
+		holder := s.cluster.GetHolders(s.getNode(4).site, s.cluster.LocateKey([]byte("lock")))[0]
+		origin := chooseValue[topology.NodeID](holder == 4, 5, 4)
+		s.stallMessages(time.Second, nodeIDs{holder}, nodeIDs{origin}, transport.LeaseChannel) // The origin waits for an echo.
+		reply := s.submitLine(origin, command.UnpipelinedPriority, "PEXPIRE lock 60000")
+		if s.runUntil(func() bool { return *reply != "" }); *reply != formatInteger(1) {
+			s.requireRawReplies([]*string{reply}, protocol.ReplyLateRenewal)
+		}
+	}},
 	{"renewal-waits-in-socket-of-paused-leader", 3, 2, func(chosen *settings) {
 		useScheduledWrites(chosen)
 		chosen.minLatency, chosen.maxLatency = 10*time.Millisecond, 20*time.Millisecond

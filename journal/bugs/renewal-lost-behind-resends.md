@@ -1,0 +1,23 @@
+# Timely renewals replied 0 under overload and kills of voters
+
+**Found by** an independent test: 119 of 29,854 renewals that were sent 1.7 s early. A build that logged each such reply at the leader showed five causes.
+
+| Cause | Within the promise | State |
+|---|---|---|
+| A new leader sealed after one round trip, but the origins' backlogs of resends took 240 to 700 ms. This was 25 of 28 in the first traced run | No | Fixed: the wait ends one round trip after the last resend, and starts anew for at most half a lease period |
+| The client's node held the write, or had it returned by its neighbor, and did not report that wait. The trace fits that, and the simulator shows it | No | Fixed: any wait before the write leaves the node is reported, so the reply is `TRYAGAIN` |
+| It waited in the proxy or the Go client, and reached a node under 1 s early | Yes | Unchanged |
+| It took 2 s from its origin to the leader | Yes | Unchanged |
+| Its resend reached a restarted leader 415 ms after the election and after the deadline, behind a later write of another origin (4 in one run) | Only if that counts as its delay to the leader | Open. The leader cannot also hold back writes without missing the failover time |
+
+Replies of 0 on direct connections to nodes, in runs of 60 to 70 s with 15,000 to 34,000 renewals of all kinds, on three busy CPUs:
+
+| Build | Replies of 0 |
+|---|---|
+| Before | 11, 23 |
+| The first fix | 10, 4 |
+| Both | 0, 0 |
+
+**Tests.** The scenarios `new-leader-waits-while-resends-arrive` and `held-renewal-finds-key-or-is-refused` failed before. The first has a new mutation, and `r10-window-wait-not-reported` now removes the report of any wait.
+
+**Cost.** After an election under load, reads of a key at its deadline can wait for the seal up to half a lease period longer. A conditional write that was held for 10 ms or more is refused if its key has expired since.
