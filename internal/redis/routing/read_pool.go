@@ -173,7 +173,11 @@ func (p *readPool) delayDial() {
 }
 
 // hasEnoughLinks counts a link as blocked if a later attempt has overtaken it, or if it has been silent for FallbackDelay.
+// Reads that join no batch need a link each, for the whole round trip.
 func (p *readPool) hasEnoughLinks(now instant) bool {
+	if len(p.waitingAttempts) > 0 && p.waitingAttempts[0].isNeeded() && !p.waitingAttempts[0].read.mayJoinBatch() {
+		return false
+	}
 	roundTrip := p.node.site.getRoundTrip()
 	blockedUntil := max(p.lastAnsweredSentAt-maxReplyReordering, now-2*roundTrip-p.reader.router.options.FallbackDelay)
 	unblockedCount := 0

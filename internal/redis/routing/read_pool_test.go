@@ -73,6 +73,9 @@ func TestOnlyBlockedLinksLetLargePoolGrow(t *testing.T) {
 	}
 	require.True(t, pool.hasEnoughLinks(sentAt+time.Second), "the node is stalled")
 	require.False(t, pool.hasEnoughLinks(sentAt+pool.reader.router.options.FallbackDelay), "every read waits")
+	pool.waitingAttempts = []readAttempt{{read: &Read{Group: 1, readState: readState{isActive: true}}}}
+	require.False(t, pool.hasEnoughLinks(sentAt+time.Second), "a read joins no batch")
+	pool.waitingAttempts = nil
 	pool.lastAnsweredSentAt = sentAt + maxReplyReordering
 	require.False(t, pool.hasEnoughLinks(sentAt+time.Second), "a later read was answered")
 }
