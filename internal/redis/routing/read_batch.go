@@ -9,7 +9,17 @@ const (
 	readBatchSize = 16
 	// maxBatchSilence exceeds the wait of a read for a node's clock. A longer wait is for a write or a disk.
 	maxBatchSilence = 10 * time.Millisecond
+	// maxReplyReordering is how much later than an unanswered attempt an answered one may have been sent, unless the first waits.
+	maxReplyReordering = 2 * time.Millisecond
 )
+
+// isBlocked reports whether a read probably waits on l: a later attempt has overtaken it, or it has had no reply for
+// FallbackDelay. A shorter silence of all links is a stall of the node or the client.
+func (l *readLink) isBlocked(now instant) bool {
+	p := l.pool
+	return len(l.attempts) > 0 &&
+		l.progressAt <= max(p.lastAnsweredSentAt-maxReplyReordering, now-2*p.node.site.getRoundTrip()-p.reader.router.options.FallbackDelay)
+}
 
 // mayJoinBatch is false for a Relay, whose reservations and blocking deliveries would affect the reads of other clients.
 func (read *Read) mayJoinBatch() bool {
@@ -38,7 +48,7 @@ func (p *readPool) completeBatch(l *readLink, now instant) {
 // leaveBlockedBatch repeats the attempt at batchLink on a link of its own, if a different read may be blocking it.
 func (read *Read) leaveBlockedBatch(now instant) {
 	l := read.batchLink
-	if l == nil || len(l.attempts) == 0 || now-l.progressAt < maxBatchSilence+2*l.pool.node.site.getRoundTrip() {
+	if l == nil || !l.isBlocked(now) || now-l.progressAt < maxBatchSilence+2*l.pool.node.site.getRoundTrip() {
 		return
 	}
 	if l.attempts[0].hash != read.hash && l.pool.reader.router.CheckTarget(read.Slot, l.pool.node, read.getKeyspaceVersion()) == nil {

@@ -18,8 +18,6 @@ const (
 	// Beyond maxUnblockedLinkCount links that no waiting read blocks, a backlog is due to a lack of CPU, and handshakes would
 	// add to it. A distant node gets linksPerMillisecond more for its round trip.
 	maxUnblockedLinkCount, linksPerMillisecond = 64, 2
-	// maxReplyReordering is how much later than an unanswered attempt an answered one may have been sent, unless the first waits.
-	maxReplyReordering = 2 * time.Millisecond
 	// maxLinkDepth bounds the unanswered attempts of a link.
 	maxLinkDepth = 128
 	// handshakeCPUTime is about what a TLS handshake costs each side. A pool runs one handshake at a time, and one more for each
@@ -172,21 +170,18 @@ func (p *readPool) delayDial() {
 	}
 }
 
-// hasEnoughLinks counts a link as blocked if a later attempt has overtaken it, or if it has been silent for FallbackDelay.
-// Reads that join no batch need a link each, for the whole round trip.
+// hasEnoughLinks is false for reads that join no batch, which need a link each for the whole round trip.
 func (p *readPool) hasEnoughLinks(now instant) bool {
 	if len(p.waitingAttempts) > 0 && p.waitingAttempts[0].isNeeded() && !p.waitingAttempts[0].read.mayJoinBatch() {
 		return false
 	}
-	roundTrip := p.node.site.getRoundTrip()
-	blockedUntil := max(p.lastAnsweredSentAt-maxReplyReordering, now-2*roundTrip-p.reader.router.options.FallbackDelay)
 	unblockedCount := 0
 	for l := range p.links {
-		if len(l.attempts) == 0 || l.progressAt > blockedUntil {
+		if !l.isBlocked(now) {
 			unblockedCount++
 		}
 	}
-	return unblockedCount >= maxUnblockedLinkCount+linksPerMillisecond*int(roundTrip.Milliseconds())
+	return unblockedCount >= maxUnblockedLinkCount+linksPerMillisecond*int(p.node.site.getRoundTrip().Milliseconds())
 }
 
 // waitForLinkDemand returns once the pool lacks links. If its queue empties first, it cancels the dial.
