@@ -123,6 +123,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [Packed log entries, and what a write still costs](packed-log.md)
 - [Where the check and the write stand against their limits](speed-limits.md)
 - [The load generator](load-generator.md)
+- [What the Go client and the generator cost, and how they catch up](client-cost.md)
 - [Emulated packets in flight](emulated-packets-in-flight.md)
 - [The peak](peak.md)
 - [300 million keys on separate machines](all-the-data.md)
