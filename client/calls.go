@@ -20,7 +20,7 @@ func (c *Client) RunCommand(ctx context.Context, command Command) (Result, error
 	if err != nil {
 		return Result{Err: err}, err
 	}
-	results, err := c.runBatch(ctx, []Command{command})
+	results, err := c.runBatch(ctx, []Command{command}, time.Time{})
 	if err != nil {
 		return Result{Err: err}, err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,9 +28,19 @@ const (
 //
 // The error is that of the first failed command, and wraps neither ErrRefused nor ErrUncertain: each Result has its own.
 func (c *Client) RunPipeline(ctx context.Context, commands ...Command) ([]Result, error) {
+	return c.runPipeline(ctx, time.Now(), commands)
+}
+
+func (c *Client) runPipeline(ctx context.Context, startedAt time.Time, commands []Command) ([]Result, error) {
 	p := &pipeline{client: c, commands: slices.Clone(commands), results: make([]Result, len(commands)), indexesBySlot: make(map[routing.Slot][]int)}
 	for index := range commands {
-		if p.commands[index], p.results[index].Err = c.resolveCommand(ctx, commands[index]); p.results[index].Err != nil {
+		p.commands[index], p.results[index].Err = c.resolveCommand(ctx, commands[index])
+	}
+	expiry, stopWatch := c.watchExpiries(ctx, startedAt, p.commands)
+	defer stopWatch()
+	p.expiry = expiry
+	for index := range commands {
+		if p.results[index].Err != nil {
 			continue
 		}
 		if command := p.commands[index]; isOneSlot(command.keys) {
@@ -47,6 +58,7 @@ type pipeline struct {
 	client        *Client
 	commands      []Command
 	results       []Result
+	expiry        pipelineExpiry
 	indexesBySlot map[routing.Slot][]int // Of the queued commands.
 }
 
@@ -78,7 +90,7 @@ func (p *pipeline) runInOrder(ctx context.Context, indexes []int) {
 		if !hasRecords {
 			batch = batch[:findRepeatedWrite(batch)]
 		}
-		results, err := p.client.runBatch(ctx, batch)
+		results, err := p.client.runBatch(ctx, batch, p.expiry.chooseStartTime(batch))
 		if errors.Is(err, errRecordUnavailable) {
 			hasRecords = false
 			continue
@@ -140,16 +152,16 @@ func findRepeatedWrite(commands []Command) int {
 
 // runBatch sends several commands with a write as a transaction. They then have one outcome, so that a repeated attempt
 // cannot change their order.
-func (c *Client) runBatch(ctx context.Context, commands []Command) ([]Result, error) {
+func (c *Client) runBatch(ctx context.Context, commands []Command, pipelineStart time.Time) ([]Result, error) {
 	switch {
 	case !slices.ContainsFunc(commands, Command.isWrite):
 		return c.runReads(ctx, getSharedSlot(commands), commands)
 	case len(commands) > 1 && !c.identity.IsLowPriority && findRepeatedWrite(commands) < len(commands):
-		return c.runWriteTransaction(ctx, commands, repeatingCommands, nil)
+		return c.runWriteTransaction(ctx, commands, repeatingCommands, nil, pipelineStart)
 	case len(commands) > 1:
-		return c.runWriteTransaction(ctx, commands, pipelinedCommands, nil)
+		return c.runWriteTransaction(ctx, commands, pipelinedCommands, nil, pipelineStart)
 	default:
-		result, err := c.runWrite(ctx, commands, singleCommand, nil)
+		result, err := c.runWrite(ctx, commands, singleCommand, nil, pipelineStart)
 		return []Result{result}, err
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/leasekv/leasekv/internal/redis/routing"
 )
@@ -35,7 +36,7 @@ func (c *Client) watchAndRun(ctx context.Context, keys []string, prepare func() 
 	}
 	reservation, isExecuted := new(routing.Reservation), false
 	defer func() { c.writer.ReleaseReservation(reservation, isExecuted) }()
-	if _, err := c.runWrite(ctx, []Command{watch}, singleCommand, reservation); errors.Is(err, ErrUncertain) { // WATCH changes no key.
+	if _, err := c.runWrite(ctx, []Command{watch}, singleCommand, reservation, time.Time{}); errors.Is(err, ErrUncertain) { // WATCH changes no key.
 		return nil, errors.Join(newRefusal(errors.New("no reply to WATCH")), ctx.Err())
 	} else if err != nil {
 		return nil, err
@@ -65,7 +66,7 @@ func (c *Client) runTransaction(ctx context.Context, commands []Command, watch C
 	case reservation == nil && !slices.ContainsFunc(commands, Command.isWrite):
 		results, err = c.runReadTransaction(ctx, commands)
 	default:
-		results, err = c.runWriteTransaction(ctx, commands, atomicCommands, reservation)
+		results, err = c.runWriteTransaction(ctx, commands, atomicCommands, reservation, time.Time{})
 	}
 	if err != nil {
 		return nil, err
@@ -73,8 +74,8 @@ func (c *Client) runTransaction(ctx context.Context, commands []Command, watch C
 	return results, summarizeFailures(results)
 }
 
-func (c *Client) runWriteTransaction(ctx context.Context, commands []Command, form writeForm, reservation *routing.Reservation) ([]Result, error) {
-	result, err := c.runWrite(ctx, commands, form, reservation)
+func (c *Client) runWriteTransaction(ctx context.Context, commands []Command, form writeForm, reservation *routing.Reservation, pipelineStart time.Time) ([]Result, error) {
+	result, err := c.runWrite(ctx, commands, form, reservation, pipelineStart)
 	if result.IsNull {
 		return nil, newRefusal(ErrConflict)
 	}

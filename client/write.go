@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +51,9 @@ type writeCall struct {
 	commands  []Command
 	startedAt time.Time
 	form      writeForm
+	// needsNewSession is set if an idle session may have run a call since a key could expire. The leader takes the earlier
+	// deletions for ones that preceded startedAt.
+	needsNewSession bool
 	// These fields change only while no attempt may have run. A call has a record, ID keys, or neither.
 	usesRecord bool
 	// session is nil until an attempt is sent, so the calls that wait in this client add no records.
@@ -64,8 +68,8 @@ type writeCall struct {
 	done                              chan error
 }
 
-// runWrite sends resolved commands. With singleCommand, there is only one.
-func (c *Client) runWrite(ctx context.Context, commands []Command, form writeForm, reservation *routing.Reservation) (Result, error) {
+// runWrite sends resolved commands. With singleCommand, there is only one. Their age counts from pipelineStart, unless that is zero.
+func (c *Client) runWrite(ctx context.Context, commands []Command, form writeForm, reservation *routing.Reservation, pipelineStart time.Time) (Result, error) {
 	if err := ctx.Err(); err != nil {
 		return Result{}, newRefusal(err)
 	}
@@ -76,8 +80,9 @@ func (c *Client) runWrite(ctx context.Context, commands []Command, form writeFor
 		timeout = maxWriteTimeout
 	}
 	call := &writeCall{
-		client: c, commands: commands, form: form, startedAt: now, retention: timeout + idKeyMargin, done: make(chan error, 1),
+		client: c, commands: commands, form: form, startedAt: cmp.Or(pipelineStart, now), retention: timeout + idKeyMargin, done: make(chan error, 1),
 	}
+	call.needsNewSession = now.Sub(call.startedAt) >= maxUncheckedAge
 	call.Write = routing.Write{Identity: c.identity, Slot: getSharedSlot(commands), Deadline: now.Add(timeout), Operation: call, Reservation: reservation}
 	if c.refreshRecordSupport(ctx, call.Slot); ctx.Err() != nil {
 		return Result{}, newRefusal(ctx.Err())
@@ -138,16 +143,18 @@ func (w *writeCall) chooseDeduplication() {
 func (w *writeCall) lacksRequiredRecord() bool { return w.form == repeatingCommands && !w.usesRecord }
 
 func (w *writeCall) dropRecord() {
-	if w.usesRecord = false; w.session != nil {
+	if w.session != nil && !w.needsNewSession {
 		w.client.sessions.releaseSession(w.Slot, w.session)
-		w.session = nil
 	}
+	w.usesRecord, w.session = false, nil
 }
 
 // AppendAttempt allows a resend only under a record, or if each command has an ID key that outlasts every attempt.
 func (w *writeCall) AppendAttempt(buffer []byte, _ bool) ([]byte, routing.Encoding) {
 	encoding := routing.Encoding{CommandCount: len(w.commands)}
-	if w.usesRecord && w.session == nil {
+	if w.usesRecord && w.session == nil && w.needsNewSession {
+		w.session = newSession().startCall()
+	} else if w.usesRecord && w.session == nil {
 		w.session = w.client.sessions.acquireSession(w.Slot).startCall()
 	}
 	hasMulti := w.form != singleCommand || w.session != nil

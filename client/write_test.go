@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -113,6 +114,29 @@ func TestPipelineWithoutRecordRepeatsNoKeyInATransaction(t *testing.T) {
 		require.NoError(t, err)
 		require.Regexp(t, "CLIENT CALL .* PIPELINE", <-n.attempts)
 		require.Equal(t, []string{"SET k 1\n", "SET k 2\n"}, []string{<-n.attempts, <-n.attempts})
+	}
+}
+
+func TestLateBatchReportsAgeOfPipelineOnlyForExpiringKey(t *testing.T) {
+	for timeToLive, isExpected := range map[string]bool{":1000": true, ":-2": true, "-NOPERM": true, ":-1": false, ":60000": false} {
+		n := startFakeNode(t, Options{}, false, func(_ int, attempt string) string {
+			if strings.HasPrefix(attempt, "PTTL") {
+				return timeToLive + "\r\n"
+			}
+			return "*1\r\n:1\r\n"
+		})
+		persist := newKeyCommand(kindWrite, "PERSIST", "k")
+		_, err := n.client.RunCommand(t.Context(), persist)
+		require.NoError(t, err)
+		sessionID := strings.Fields(<-n.attempts)[3]
+		_, err = n.client.runPipeline(t.Context(), time.Now().Add(-100*time.Second), []Command{persist})
+		require.NoError(t, err)
+		attempt := <-n.attempts
+		for strings.HasPrefix(attempt, "PTTL") {
+			attempt = <-n.attempts
+		}
+		require.Equal(t, isExpected, regexp.MustCompile(` AGE \d{6}`).MatchString(attempt), "%s: %s", timeToLive, attempt)
+		require.Equal(t, isExpected, !strings.Contains(attempt, sessionID), "%s: %s", timeToLive, attempt)
 	}
 }
 
