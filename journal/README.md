@@ -109,6 +109,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 ## Network
 
 - [Transport: CPU per message](transport.md)
+- [The cost of a message in a large cluster](message-cost.md)
 - [Relays](relays.md)
 - [Datagram windows, pauses and fairness](datagram-windows.md)
 - [Removed nodes, half-open connections, duplicates and DNS](connection-failures.md)
