@@ -24,8 +24,9 @@ type compressionState struct {
 	// candidate is the dictionary that the ranges which this node leads try.
 	candidate  *compression.Dictionary
 	isTraining bool
-	// pending start at the end of the current call.
-	pending []*preparedValues
+	// pending start once they fill a task, or at getCompressionStartTime.
+	pending     []*preparedValues
+	pendingSize int
 }
 
 // preparedValues are the values that a request has as arguments. They are compressed outside the engine, while the proposal waits.
@@ -35,9 +36,10 @@ type preparedValues struct {
 	dictionary *compression.Dictionary
 	plain      [][]byte
 	size       int
-	// compressed is indexed by the first byte of each of plain. It belongs to the task until isDone is set.
-	compressed map[*byte]preparedValue
-	isDone     bool
+	// first is the result for plain[0], and others is indexed by the first byte of each further value. They belong to the task until isDone is set.
+	first  preparedValue
+	others map[*byte]preparedValue
+	isDone bool
 }
 
 type preparedValue struct {
@@ -67,7 +69,7 @@ func (v *voter) prepareValues(p *proposal) {
 	}
 	if prepared.size > 0 {
 		p.prepared = new(prepared)
-		e.compression.pending = append(e.compression.pending, p.prepared)
+		e.compression.pending, e.compression.pendingSize = append(e.compression.pending, p.prepared), e.compression.pendingSize+prepared.size
 	}
 }
 
@@ -75,24 +77,26 @@ func (p *proposal) isCompressing() bool { return p.prepared != nil && !p.prepare
 
 func (e *Engine) startPendingCompressions() {
 	for len(e.compression.pending) > 0 {
+		if startAt := e.getCompressionStartTime(); e.clock.now < startAt && e.compression.pendingSize < compressionTaskBytes {
+			e.nextWakeAt = min(e.nextWakeAt, startAt)
+			return
+		}
 		count := 0
 		for size := 0; count < len(e.compression.pending) && size < compressionTaskBytes; count++ {
 			size += e.compression.pending[count].size
+			e.compression.pendingSize -= e.compression.pending[count].size
 		}
 		batch := e.compression.pending[:count]
 		e.compression.pending = e.compression.pending[count:]
 		e.run(CompressionQueue, func() error {
 			for _, prepared := range batch {
-				prepared.compressed = make(map[*byte]preparedValue, len(prepared.plain))
-				for _, value := range prepared.plain {
-					prepared.compressed[&value[0]] = preparedValue{len(value), prepared.dictionary.Compress(value)}
-				}
+				prepared.compressValues()
 			}
 			return nil
 		}, func() {
 			for _, prepared := range batch {
 				if prepared.isDone = true; !prepared.proposal.isDropped {
-					prepared.voter.markDirty()
+					prepared.voter.notifyProposalProgress(prepared.proposal)
 				}
 			}
 		})
@@ -100,12 +104,26 @@ func (e *Engine) startPendingCompressions() {
 	e.compression.pending = nil
 }
 
+// compressValues runs outside the engine.
+func (p *preparedValues) compressValues() {
+	p.first = preparedValue{len(p.plain[0]), p.dictionary.Compress(p.plain[0])}
+	if len(p.plain) > 1 {
+		p.others = make(map[*byte]preparedValue, len(p.plain)-1)
+	}
+	for _, value := range p.plain[1:] {
+		p.others[&value[0]] = preparedValue{len(value), p.dictionary.Compress(value)}
+	}
+}
+
 // findValue reports whether value is an argument that was compressed with dictionary.
 func (p *preparedValues) findValue(dictionary *compression.Dictionary, value []byte) (compressed []byte, isFound bool) {
 	if p == nil || p.dictionary != dictionary {
 		return nil, false
 	}
-	found := p.compressed[&value[0]]
+	found := p.first
+	if &value[0] != &p.plain[0][0] {
+		found = p.others[&value[0]]
+	}
 	return found.compressed, found.plainSize == len(value)
 }
 

@@ -115,9 +115,8 @@ func (v *voter) admitProposal(p *proposal) {
 		p.offset = e.leadership.admission.AdmitWrite(e.clock.now, getFlow(p.request).Class, len(p.Payload))
 	}
 	v.proposals = append(v.proposals, p)
-	if v.prepareValues(p); !p.isCompressing() { // An earlier flush would delay the one that can append it.
-		v.markDirty()
-	}
+	v.prepareValues(p)
+	v.notifyProposalProgress(p)
 }
 
 // refuseWaitingProposal keeps a proposal that was resent, since another copy of it may be in the log.

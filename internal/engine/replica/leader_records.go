@@ -51,7 +51,7 @@ func (v *voter) loadRecords(p *proposal) (isLoaded bool) {
 			p.loadedIndex, p.loadedSeals, p.isLoading = view.VisibleIndex, view.Seals, false
 			v.replica.engine.retainRecords(p, records)
 			if records != nil && p.loadedIndex >= v.log.Base.Index {
-				v.markDirty()
+				v.notifyProposalProgress(p)
 			}
 		})
 	}

@@ -96,9 +96,7 @@ func (v *voter) awaitBatch() bool {
 		slices.ContainsFunc(v.proposals, func(p *proposal) bool { return p.isColdUrgentWrite }) {
 		return false
 	}
-	if !v.isBatched {
-		v.isBatched, e.scheduler.batchedVoters = true, append(e.scheduler.batchedVoters, v)
-	}
+	v.joinBatch()
 	return true
 }
 

@@ -273,8 +273,9 @@ func (v *voter) runTick() (isActive bool) {
 	}
 	v.expireProposals()
 	if len(v.proposals) > 0 {
-		v.probeDiskIfLoadIsSlow(v.proposals[0])
-		v.requestStep()
+		if v.probeDiskIfLoadIsSlow(v.proposals[0]); !v.isBatched || v.leader == nil {
+			v.requestStep()
+		}
 		isActive = true
 	}
 	if v.leader != nil {

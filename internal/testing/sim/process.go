@@ -74,6 +74,7 @@ type process struct {
 	resumedAt   clock.Instant
 	wakeAt      time.Duration // Zero while no timer is set.
 	queues      [replica.QueueCount][]task
+	taskCounts  [replica.QueueCount]int
 	// keptLogShare is below one only for the log write that a crash interrupts.
 	keptLogShare float64
 
@@ -295,7 +296,7 @@ func (s *simulation) pauseProcess(p *process, duration time.Duration) {
 
 // Run implements replica.Host. The work and its completion each happen after a random delay.
 func (p *process) Run(queue replica.Queue, work, done func()) {
-	if queue == replica.ReadQueue {
+	if p.taskCounts[queue]++; queue == replica.ReadQueue {
 		p.runTask(queue, work, done)
 		return
 	}
