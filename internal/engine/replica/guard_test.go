@@ -133,7 +133,7 @@ func TestReplyPublishesItsIntents(t *testing.T) {
 	position.Index++
 	entry, err := rangelog.DecodeEntry(position, rangelog.EncodeCommand(rangelog.RequestID{}, rangelog.Schedule{}, nil, []storage.Write{{Key: []byte("counter")}}))
 	require.NoError(t, err)
-	source.getVoter().announceEntry(entry)
+	source.getVoter().announceEntries([]*rangelog.Entry{entry})
 	source.engine.sendLeaseReply(p)
 	for _, m := range c.messages {
 		if m.to == holder.id && m.channel == transport.LeaseChannel {

@@ -39,21 +39,25 @@ func (v *voter) coverSubscribers() {
 	}
 }
 
-// announceEntry sends the intent of a scheduled entry at once only from the leader, whose copy arrives first.
-func (v *voter) announceEntry(announced *rangelog.Entry) {
+// announceEntries sends the intents of scheduled entries at once only from the leader, whose copies arrive first.
+// It visits each subscriber once for all entries, except for a roster entry, whose intent depends on the holder.
+func (v *voter) announceEntries(entries []*rangelog.Entry) {
 	r := v.replica
-	if announced.VisibleAt != 0 {
-		r.fedIndex = 0
+	var scratch [512]byte
+	records, isUrgent := scratch[:0], v.role != consensus.Follower
+	for _, announced := range entries {
+		if announced.VisibleAt != 0 {
+			r.fedIndex = 0
+		}
+		if isUrgent = isUrgent || announced.MayBeVisible(r.engine.clock.wall); announced.Kind != rangelog.RosterEntry {
+			records = message.AppendIntent(records, r.id, announced, 0, 0)
+			continue
+		}
+		for index := range r.subscribers {
+			s := r.subscribers[index].stream
+			s.state.Records = message.AppendIntent(append(s.state.Records, records...), r.id, announced, s.state.Grantee.Node, s.state.Grantee.Process)
+		}
+		records = records[:0]
 	}
-	isUrgent := v.role != consensus.Follower || announced.MayBeVisible(r.engine.clock.wall)
-	if announced.Kind != rangelog.RosterEntry {
-		var scratch [64]byte
-		r.broadcastBytes(message.AppendIntent(scratch[:0], r.id, announced, 0, 0), isUrgent)
-		return
-	}
-	for index := range r.subscribers {
-		s := r.subscribers[index].stream
-		s.state.Records = message.AppendIntent(s.state.Records, r.id, announced, s.state.Grantee.Node, s.state.Grantee.Process)
-	}
-	r.broadcastBytes(nil, isUrgent)
+	r.broadcastBytes(records, isUrgent)
 }

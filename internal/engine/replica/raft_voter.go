@@ -164,8 +164,10 @@ func (v *voter) recordReady(ready *consensus.Ready) {
 	if ready.HasSnapshot {
 		v.coverSubscribers()
 	}
+	if len(ready.Entries) > 0 {
+		v.announceEntries(ready.Entries)
+	}
 	for _, next := range ready.Entries {
-		v.announceEntry(next)
 		if next.Kind == rangelog.CommandEntry {
 			v.replica.engine.congestionMonitor.appendedCost += policy.GetCost(len(next.Data))
 			v.replica.sampleTransit(v.replica.engine.self, next)
