@@ -8,6 +8,7 @@ import (
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/consensus"
+	"github.com/leasekv/leasekv/internal/core/field"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/engine/policy"
@@ -67,6 +68,8 @@ type leaderState struct {
 	lastTransferAt      clock.Instant
 	// lastResendAt is when a resent proposal of any range last arrived. The ranges share the streams of their origins.
 	lastResendAt clock.Instant
+	// messageBuffer is the array of Ready.Messages, which are sent before another Ready is taken.
+	messageBuffer [field.MaxVoterCount]consensus.Message
 }
 
 func (v *voter) startLeading() {

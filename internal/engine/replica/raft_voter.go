@@ -7,7 +7,6 @@ import (
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/consensus"
-	"github.com/leasekv/leasekv/internal/core/field"
 	"github.com/leasekv/leasekv/internal/core/lease"
 	"github.com/leasekv/leasekv/internal/core/lineage"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
@@ -140,9 +139,8 @@ func (v *voter) step() {
 
 // processReady moves Raft's output into the log and the outboxes. An entry is announced as it enters the log.
 func (v *voter) processReady() {
-	var buffer [field.MaxVoterCount]consensus.Message
 	for {
-		ready, hasOutput := v.raft.TakeReady(buffer[:0])
+		ready, hasOutput := v.raft.TakeReady(v.replica.engine.leadership.messageBuffer[:0])
 		if !hasOutput {
 			break
 		}
@@ -150,6 +148,7 @@ func (v *voter) processReady() {
 		for index := range ready.Messages {
 			v.sendRaftMessage(&ready.Messages[index])
 		}
+		clear(ready.Messages)
 		v.queueLogWrite(&ready)
 		if ready.HasStatusChange {
 			v.updateRole()
