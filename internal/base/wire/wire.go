@@ -41,6 +41,9 @@ type Reader struct {
 // NewReader returns a reader of data. The byte slices that it returns alias data.
 func NewReader(data []byte) Reader { return Reader{data: data} }
 
+// Reset is NewReader in place. Copying a new reader stalls the processor, which loads its fields in other sizes than it has just stored.
+func (r *Reader) Reset(data []byte) { r.data, r.offset, r.hasFailed = data, 0, false }
+
 // GetError returns ErrMalformed if any read failed.
 func (r *Reader) GetError() error {
 	if r.hasFailed {

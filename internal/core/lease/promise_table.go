@@ -25,8 +25,8 @@ type PromiseTable struct {
 
 type voterPromises struct {
 	voter       topology.NodeID
-	passedIndex uint64 // The highest of a promise whose time has passed.
-	pending     []receivedPromise
+	passedIndex uint64            // The highest of a promise whose time has passed.
+	pending     []receivedPromise // By rising index.
 }
 
 type receivedPromise struct {
@@ -72,7 +72,11 @@ func (t *PromiseTable) AddPromise(voter topology.NodeID, promise Promise, now cl
 	if v := t.findVoter(voter); promise.MaxWait == 0 {
 		v.passedIndex = max(v.passedIndex, promise.Index)
 	} else {
-		v.pending, t.isChanged = append(v.pending, receivedPromise{promise, now}), true
+		index := len(v.pending)
+		for index > 0 && v.pending[index-1].Index > promise.Index { // Only after the voter has discarded its copy.
+			index--
+		}
+		v.pending, t.isChanged = slices.Insert(v.pending, index, receivedPromise{promise, now}), true
 		t.notePassTime(promise.VisibleAt, now.Add(promise.MaxWait))
 	}
 }
@@ -190,27 +194,43 @@ func hasPendingVoterChange(c *rangelog.ReplicaState) bool {
 }
 
 func (t *PromiseTable) listMajorityPromises(voters []topology.NodeID) (joint []Promise) {
+	var pending [field.MaxVoterCount][]receivedPromise
+	for slot, voter := range voters {
+		pending[slot] = t.findVoter(voter).pending
+	}
 	// Each round takes the promises with the next higher index, so latest has each voter's best for the entries after it.
 	var latest [field.MaxVoterCount]rangelog.Schedule
 	for index, nextIndex := uint64(0), uint64(0); nextIndex != ^uint64(0); index = nextIndex {
 		nextIndex = ^uint64(0)
-		for slot, voter := range voters {
-			for _, p := range t.findVoter(voter).pending {
-				if p.Index > index {
-					nextIndex = min(nextIndex, p.Index)
-				} else if p.VisibleAt > latest[slot].VisibleAt {
-					latest[slot] = p.Schedule
+		for slot := range voters {
+			rest := pending[slot]
+			for ; len(rest) > 0 && rest[0].Index <= index; rest = rest[1:] {
+				if rest[0].VisibleAt > latest[slot].VisibleAt {
+					latest[slot] = rest[0].Schedule
 				}
 			}
+			if pending[slot] = rest; len(rest) > 0 {
+				nextIndex = min(nextIndex, rest[0].Index)
+			}
 		}
-		sorted := latest
-		slices.SortFunc(sorted[:len(voters)], func(a, b rangelog.Schedule) int { return cmp.Compare(b.VisibleAt, a.VisibleAt) })
-		until := sorted[rangelog.GetMajority(len(voters))-1]
+		until := findRankedSchedule(latest[:len(voters)], rangelog.GetMajority(len(voters)))
 		if until.VisibleAt != 0 && (len(joint) == 0 || until.VisibleAt > joint[len(joint)-1].VisibleAt) {
 			joint = append(joint, Promise{index, until})
 		}
 	}
 	return joint
+}
+
+// findRankedSchedule returns the schedule of the given rank, from 1 for the latest. Equal times are ranked by their order in schedules.
+func findRankedSchedule(schedules []rangelog.Schedule, rank int) rangelog.Schedule {
+	var sorted [field.MaxVoterCount]rangelog.Schedule
+	for index, next := range schedules {
+		for ; index > 0 && sorted[index-1].VisibleAt < next.VisibleAt; index-- {
+			sorted[index] = sorted[index-1]
+		}
+		sorted[index] = next
+	}
+	return sorted[rank-1]
 }
 
 // ForgetMajority is for a snapshot, which may change the voter set without an entry in the log.

@@ -229,6 +229,7 @@ func TestReadSkipsPostponedWrites(t *testing.T) {
 		"within the clock bound": {func(h *testHolder) { h.addPromises(10, 105, 1, 2, 3) }, 13},
 		"earlier entry remains":  {func(h *testHolder) { h.addPromises(10, 200, 1, 2); h.addPromises(11, 200, 3) }, 11},
 		"separate pairs":         {func(h *testHolder) { h.addPromises(10, 103, 1, 2, 3); h.addPromises(12, 200, 1, 2, 3) }, 12},
+		"falling indexes":        {func(h *testHolder) { h.addPromises(12, 103, 1, 2, 3); postponeAll(h) }, 0},
 		"unscheduled intent":     {func(h *testHolder) { postponeAll(h); h.Intents.GetFirst().Schedule = rangelog.Schedule{} }, 13},
 		"released by one voter":  {func(h *testHolder) { h.addPromises(12, 0, 1); h.ReleasedIndex = 12; h.ClearIntents() }, 12},
 		"announced change of the voter set": {func(h *testHolder) {

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"time"
+	"unsafe"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
@@ -30,10 +31,13 @@ func (p *Postponement) AdvanceVisibility(
 	c *rangelog.ReplicaState, raftBase storage.Position, now *clock.Reading, wall clock.Interval,
 	storeEntry func(next *rangelog.Entry, previous storage.Position),
 ) time.Duration {
-	for {
+	for firstIndex := c.Visible.Index + 1; ; {
 		next, wait := p.FindNextVisible(c, raftBase, now, wall)
 		if next == nil || wait > 0 {
 			return wait
+		}
+		if next.Index == firstIndex {
+			c.Log.PrefetchEntries(firstIndex, p.ShowableIndex, unsafe.Sizeof(*next))
 		}
 		previous := c.Visible
 		c.Visible = next.Position

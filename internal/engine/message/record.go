@@ -167,8 +167,8 @@ func (d *Decoder) ReadNext() bool {
 		d.RejectRecord()
 		return false
 	}
-	d.Range, d.body = topology.RangeID(rangeID), wire.NewReader(rest[bodyOffset:][:size])
-	d.nextOffset += bodyOffset + int(size)
+	d.Range, d.nextOffset = topology.RangeID(rangeID), d.nextOffset+bodyOffset+int(size)
+	d.body.Reset(rest[bodyOffset:][:size])
 	if !d.Shard.HasRange(d.Range) && (d.Range != 0 || d.Kind.isAboutRange()) {
 		d.RejectRecord()
 		return false

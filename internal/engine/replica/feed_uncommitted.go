@@ -50,6 +50,9 @@ func (r *replica) receiveUncommitted(from *peer, next *rangelog.Entry) {
 
 // commitTail extends the committed log by the uncommitted entries up to proof, a committed position.
 func (r *replica) commitTail(proof storage.Position) {
+	if lastIndex := r.state.Log.GetLastIndex(); proof.Index > lastIndex+1 {
+		r.follower.tail.PrefetchFirstEntries(proof.Index - lastIndex + 1)
+	}
 	for {
 		next := r.follower.tail.FindCommitted(r.state.Log.GetLast(), proof)
 		if next == nil {

@@ -172,7 +172,9 @@ func (e *Engine) evaluateScheduled(request *command.Request, records []storage.R
 func (r *replica) sampleLead() {
 	e := r.engine
 	readyIndex := min(r.state.ReleasedIndex, r.state.Log.GetLastIndex())
-	for r.sampledIndex = max(r.sampledIndex, r.state.Visible.Index); r.sampledIndex < readyIndex; r.sampledIndex++ {
+	r.sampledIndex = max(r.sampledIndex, r.state.Visible.Index)
+	r.state.Log.PrefetchEntries(r.sampledIndex, min(readyIndex, r.promises.ShowableIndex), 1)
+	for ; r.sampledIndex < readyIndex; r.sampledIndex++ {
 		ready := r.state.Log.GetEntry(r.sampledIndex + 1)
 		if !r.promises.IsShowable(ready) {
 			return

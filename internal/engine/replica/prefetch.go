@@ -76,8 +76,9 @@ func prefetchReplicas(replicas []*replica) {
 	for _, r := range replicas {
 		if r.state.Visible.Index < r.state.ReleasedIndex {
 			prefetchEntry(&r.state.Log, r.state.Visible.Index+1)
-			prefetchEntry(&r.state.Log, r.state.ReleasedIndex)
+			prefetchEntry(&r.state.Log, r.sampledIndex+1)
 		}
+		r.promises.PrefetchPendingPromises()
 		if len(r.waiters) > 0 {
 			cpucache.Prefetch(r.waiters[0])
 		}

@@ -348,7 +348,7 @@ var mutations = []mutation{
 	{"hot-grid-unused", "engine/replica/leader_schedule.go", "if e.hasHotKey(p.request.Keys) {", "if false {"},
 	{"hot-grid-with-wide-interval", "engine/policy/hot_grid.go", "<= maxUsefulWaitShare", "<= 1"},
 	{"r9-no-show-rule", "core/lease/promise_table.go", "return released.VisibleAt == 0 ||", "return true ||"},
-	{"r9-skip-on-minority", "core/lease/promise_table.go", "sorted[rangelog.GetMajority(len(voters))-1]", "sorted[max(len(voters)/2-1, 0)]"},
+	{"r9-skip-on-minority", "core/lease/promise_table.go", "rangelog.GetMajority(len(voters)))", "max(len(voters)/2, 1))"},
 
 	{"r11-unconfirmed-period-used", "engine/replica/settings.go", ", ConfirmedPeriod: periods.Confirmed", ""},
 	{"r11-waits-by-current-period", "engine/replica/settings.go", "policy.Timing{Period: periods.Max}", "policy.Timing{Period: periods.Current}"},
