@@ -43,7 +43,7 @@ Runs alternated. Times are in ms. A *stalled* process was stopped with `SIGSTOP`
    The proxy's reads join no batch: a slow client may block the delivery of its replies, and so would delay other clients.
 3. **A limit of 64 connections** that no waiting read blocks. With the spinning processes, 22 s had 224 to 232 logins instead of 256 to 266, including those of the start.
 4. **Batches of writes.** Writes to one node are sent at most once in 1/128 of their latency, and at least every 2 ms. One that follows a pause is sent at once.
-   A node treats 64 commands within 5 ms as a bulk load, so a connection takes 28 in that time while another is available.
+   A node of `ef148fdb` treats 64 commands within 5 ms as a bulk load, so a connection takes 28 in that time while another is available.
 
 | 8,000 writes/s at two sites, 250 ms apart | Generator cores | Cores of the non-voter | Write p50 |
 |---|---|---|---|

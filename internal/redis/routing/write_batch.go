@@ -9,7 +9,7 @@ const (
 	latencyPerBatchInterval = 128
 	// A wait below minBatchInterval costs more than it saves.
 	minBatchInterval, maxBatchInterval = 100 * time.Microsecond, 2 * time.Millisecond
-	// A node takes a connection with 64 commands in burstPeriod for a bulk load. So a link with maxBurstCount attempts in that
+	// A node of release ef148fdb takes 64 writes in burstPeriod for a bulk load. So a link with maxBurstCount attempts in that
 	// time is the last choice.
 	maxBurstCount = 28
 	burstPeriod   = 5 * time.Millisecond
