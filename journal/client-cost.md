@@ -51,6 +51,9 @@ Runs alternated. Times are in ms. A *stalled* process was stopped with `SIGSTOP`
 | 1 and 2 | 0.67, 0.73, 0.76 | 0.61, 0.59, 0.65 | 737, 713, 713 |
 | And 4 | 0.59, 0.58, 0.56 | 0.51, 0.49, 0.52 | 721, 705, 729 |
 
+5. **The pacer wakes for writes at most every 0.25 ms,** and otherwise sends them when it wakes for a check. At 15,000 small writes a second the generator took 0.51 to 0.54 cores
+   instead of 0.65 to 0.72. The median lateness rose from 0.03 to 0.13 ms, which the latency of writes includes. Checks are never delayed so.
+
 A late generator also [doubled its own load](bugs/late-generator-takes-over.md).
 
 ## What failed

@@ -19,6 +19,10 @@ const (
 	maxBurstSize     = 128
 )
 
+// minWriteWakeInterval saves most wake-ups for frequent routed writes, each of which costs more than the write. Their latency
+// includes the delay.
+const minWriteWakeInterval = 250 * time.Microsecond
+
 func getThreadCount(rate float64) int {
 	return min(int(math.Ceil(rate/maxThreadRate)), max(runtime.NumCPU()/2, 1))
 }
@@ -28,13 +32,21 @@ type arrivals struct {
 	rate       float64 // Of the whole cluster.
 	start, end time.Duration
 	draw       func(random *rand.Rand, siteIndex int) request
+	// For minWakeInterval after a send, due requests are sent only if the thread wakes for another reason.
+	minWakeInterval time.Duration
 }
 
 // startPacers sends checks and writes from the start of the warm-up to the end of the run.
 func (g *generator) startPacers(ctx context.Context, group *errgroup.Group) {
 	purchaseReadRate, writeRate := g.traffic.getPurchaseReadRate(), g.traffic.getTotalWriteRate()
+	start, end := g.startTime-g.options.WarmUp, g.startTime+g.options.Duration
+	if g.options.IsRouted {
+		g.startArrivals(ctx, group, arrivals{rate: purchaseReadRate, start: start, end: end, draw: g.traffic.drawPurchaseRead})
+		g.startArrivals(ctx, group, arrivals{rate: writeRate, start: start, end: end, draw: g.traffic.drawWrite, minWakeInterval: minWriteWakeInterval})
+		return
+	}
 	g.startArrivals(ctx, group, arrivals{
-		rate: purchaseReadRate + writeRate, start: g.startTime - g.options.WarmUp, end: g.startTime + g.options.Duration,
+		rate: purchaseReadRate + writeRate, start: start, end: end,
 		draw: func(random *rand.Rand, siteIndex int) request {
 			if random.Float64()*(purchaseReadRate+writeRate) < purchaseReadRate {
 				return g.traffic.drawPurchaseRead(random, siteIndex)
@@ -65,7 +77,7 @@ func (g *generator) startArrivals(ctx context.Context, group *errgroup.Group, pr
 	for _, runner := range g.taskRunners {
 		g.pacerCount++
 		p := &pacer{
-			generator: g, arrivals: process, burst: readBurst{}, next: request{scheduledTime: process.start},
+			generator: g, arrivals: process, burst: readBurst{}, next: request{scheduledTime: process.start}, sentAt: math.MinInt64,
 			random: rand.New(rand.NewPCG(g.options.Seed, hashPair(uint64(g.processIndex), uint64(g.pacerCount)))),
 		}
 		p.drawNext()
@@ -76,7 +88,7 @@ func (g *generator) startArrivals(ctx context.Context, group *errgroup.Group, pr
 				close(ended)
 				return never
 			}
-			return min(p.next.scheduledTime, g.getTime()+monitorInterval)
+			return p.getWakeTime(g.getTime())
 		})
 		group.Go(func() error {
 			select {
@@ -95,7 +107,15 @@ type pacer struct {
 	random    *rand.Rand
 	next      request // After the end of the process, its scheduledTime is the constant never.
 	standby   []request
+	sentAt    time.Duration // Of the last request.
 	burst     readBurst
+}
+
+func (p *pacer) getWakeTime(now time.Duration) time.Duration {
+	if p.next.scheduledTime <= now {
+		return p.next.scheduledTime
+	}
+	return min(max(p.next.scheduledTime, p.sentAt+p.minWakeInterval), now+monitorInterval)
 }
 
 // sendDue sends one scheduled request, or a burst of routed ones, so that a backlog does not delay the reading of replies.
@@ -112,7 +132,7 @@ func (p *pacer) sendDue() {
 			p.next.burst = p.burst
 		}
 		g.sendRequest(p.next, nil)
-		p.standby = g.resolveStandby(p.standby)
+		p.sentAt, p.standby = now, g.resolveStandby(p.standby)
 		p.drawNext()
 	}
 }
