@@ -70,6 +70,7 @@ With few peers and one shard, as in `scripts/measure-fan-out.sh` with nine non-v
 | No early flush at all | 14% fewer packets, and writes 5 ms longer. [That trade](visibility-grid.md) was left as it is |
 | An early flush only if the actual next flush is too late | 4% fewer packets without jitter, 1% with it |
 | Polls every 2 ms | Not resolved: three pairs of runs on a busy machine differed more among themselves. It would double the jitter of the clock exchanges |
+| Polls from the first two wake-ups in one interval | The first version. An idle non-voter had up to 14% more context switches than without polls, for the empty ones. A moving average decides now, and it has 2 to 7% fewer |
 | `sendmmsg` for many peers | Not built. The entry into the kernel is a thirtieth of a `sendmsg`; the rest is per packet |
 | Fewer copies, and no zeroing of payloads | Not built. All copies of a voter at the peak are 7% of it, with those of the store and the log, and allocating payloads is 0.8% of an edge node |
 

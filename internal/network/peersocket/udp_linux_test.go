@@ -68,13 +68,13 @@ func TestPrioritySocketReceivesWhileOthersOverflow(t *testing.T) {
 
 func TestPollsKeepTheOrderOfEachSocket(t *testing.T) {
 	group := newTestGroup(t)
-	group.readBufferSize = maxArrivalBytes
+	group.readBufferSize = 4 * maxArrivalBytes
 	go group.scheduler.RunUntilStopped()
 	var received [SocketCount]chan byte
 	for index := range received {
 		received[index] = make(chan byte, 256)
 	}
-	go group.ReadUntilClosed(ReadOptions{Scheduler: group.scheduler, GetPollInterval: func() time.Duration { return PollInterval }, Receive: func(batch PacketBatch) {
+	go group.ReadUntilClosed(ReadOptions{Scheduler: group.scheduler, GetPollInterval: func() time.Duration { return 4 * PollInterval }, Receive: func(batch PacketBatch) {
 		received[batch.Packets[0]] <- batch.Packets[1]
 	}})
 	// The bursts cover single wake-ups, polls and the workers, and the pauses end the polls.
@@ -89,7 +89,7 @@ func TestPollsKeepTheOrderOfEachSocket(t *testing.T) {
 				require.Equal(t, sequence, receiveValue(t, sequences))
 			}
 		}
-		time.Sleep(time.Duration(round%3) * PollInterval)
+		time.Sleep(time.Duration(round%3) * 4 * PollInterval)
 	}
 }
 
@@ -107,7 +107,7 @@ func TestFrequentPacketsArePolledUntilTheSocketIsEmpty(t *testing.T) {
 		})
 		reader.handleSockets(1 << PrioritySocket)
 		require.False(t, reader.isPolling, "after one wake-up")
-		reader.lastWakeAt = time.Hour
+		reader.lastWakeAt, reader.meanGap = time.Hour, 0
 		reader.handleSockets(1 << PrioritySocket)
 		require.Equal(t, allowsPolling, reader.isPolling)
 		if allowsPolling {

@@ -80,8 +80,8 @@ func (r *readiness) runUntilClosed(handleSockets func(socketSet)) {
 	})
 }
 
-// packetReader reads all sockets of a UDP. A packet wakes it while packets are rare. Once two wake-ups are less than
-// the poll interval apart it polls at that interval instead, until a poll finds nothing (journal/message-cost.md).
+// packetReader reads all sockets of a UDP. A packet wakes it while packets are rare. Once a poll interval has two wake-ups
+// on average it polls instead, until a poll finds nothing (journal/message-cost.md).
 type packetReader struct {
 	ReadOptions
 	group    *UDP
@@ -91,13 +91,14 @@ type packetReader struct {
 
 	mutex sync.Mutex
 	// disarmed has the sockets that this reader owns. It is empty between two calls, unless pollTask is scheduled.
-	disarmed   socketSet
-	isPolling  bool
-	lastWakeAt time.Duration
+	disarmed  socketSet
+	isPolling bool
+	// meanGap averages the times from a wake-up or poll to the next wake-up.
+	lastWakeAt, meanGap time.Duration
 }
 
 func newPacketReader(group *UDP, options ReadOptions) *packetReader {
-	r := &packetReader{ReadOptions: options, group: group, lastWakeAt: -time.Hour}
+	r := &packetReader{ReadOptions: options, group: group, meanGap: time.Second}
 	r.pollTask.Run = r.pollSockets
 	for index := range r.backlogs {
 		r.backlogs[index] = make(chan struct{}, 1)
@@ -126,16 +127,17 @@ func (r *packetReader) handleSockets(readable socketSet) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := r.Scheduler.GetTime()
-	isFrequent := now-r.lastWakeAt < r.getInterval()
+	r.meanGap += (now - r.lastWakeAt - r.meanGap) / 8
 	r.lastWakeAt, r.disarmed = now, r.disarmed|readable
 	if r.readSockets(readable); !r.isPolling {
-		r.awaitPackets(isFrequent)
+		r.awaitPackets(r.meanGap < r.getInterval()/2) // At a lower rate, the empty polls would cost more than the others save.
 	}
 }
 
 func (r *packetReader) pollSockets() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.lastWakeAt = r.Scheduler.GetTime()
 	r.awaitPackets(r.readSockets(r.disarmed))
 }
 
