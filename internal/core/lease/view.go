@@ -66,7 +66,7 @@ func (v *View) GetVisibleIndex(now clock.Interval) uint64 {
 // node might show by now (rule R4). The position is zero if there is none. A postponed entry with a relative expiration time
 // counts too: a read that skipped it would prove that the key lives shorter than its TTL.
 func (v *View) FindBlocker(hashes []rangelog.KeyHash, visibleIndex uint64, now clock.Interval) storage.Position {
-	mayBlock := func(block *rangelog.BlockSummary) bool { return block.MayBeVisible(now) && block.HasAnyHash(hashes) }
+	mayBlock := rangelog.WriteFilter{Hashes: hashes, Now: now}
 	for pending := range v.Intents.SearchBackward(mayBlock) {
 		if pending.MayBeVisible(now) && pending.Keys.HasAnyHash(hashes) &&
 			(pending.HasRelativeExpiration || !v.IsPostponed(pending.Index, pending.Schedule, now)) {

@@ -31,24 +31,41 @@ func buildBlockSummary(getWrite func(offset int) (Schedule, *KeySet)) *BlockSumm
 	return s
 }
 
-// MayBeVisible reports whether Schedule.MayBeVisible holds for any element of the block.
-func (s *BlockSummary) MayBeVisible(now clock.Interval) bool {
-	return s.minVisibleAt <= now.Latest || s.maxProposalTime > now.Latest
+// WriteFilter describes the writes that a search needs: those of one of Hashes that may be visible at Now.
+type WriteFilter struct {
+	Hashes []KeyHash
+	Now    clock.Interval
 }
 
-// HasAnyHash reports whether KeySet.HasAnyHash holds for any element of the block.
-func (s *BlockSummary) HasAnyHash(hashes []KeyHash) bool {
-	return slices.ContainsFunc(hashes, func(hash KeyHash) bool { return containsHash(s.keyHashes, hash) })
+// excludesBlock is false for nil.
+func (f *WriteFilter) excludesBlock(block *BlockSummary) bool {
+	return block != nil && (f.excludesTimes(block.minVisibleAt, block.maxProposalTime) ||
+		!slices.ContainsFunc(f.Hashes, func(hash KeyHash) bool { return containsHash(block.keyHashes, hash) }))
 }
 
-// BlockFilter reports whether a search must visit the elements of a block.
-type BlockFilter func(*BlockSummary) bool
+// excludesTimes reports whether Schedule.MayBeVisible is false for every schedule within these bounds.
+func (f *WriteFilter) excludesTimes(minVisibleAt, maxProposalTime int64) bool {
+	return minVisibleAt > f.Now.Latest && maxProposalTime <= f.Now.Latest
+}
 
-// SearchEntriesBackward yields consecutive entries by falling index, except for blocks that isRelevant rejects.
-func SearchEntriesBackward(entries []*Entry, isRelevant BlockFilter) iter.Seq[*Entry] {
+// countOrderedPredecessors returns the orderedCount of next: the number of elements before it since the last that is
+// unscheduled, or has a later time than its successor. The first and last of such a run bound the times of all, so a
+// read usually touches two of the pending writes, each of which would be a cache miss.
+func countOrderedPredecessors(next, previous Schedule, previousCount uint32) uint32 {
+	if previous.VisibleAt == 0 || next.VisibleAt < previous.VisibleAt || next.GetProposalTime() < previous.GetProposalTime() {
+		return 0
+	}
+	return min(previousCount+1, math.MaxInt32)
+}
+
+// SearchEntriesBackward yields consecutive entries by falling index. It may skip those that filter does not describe.
+func SearchEntriesBackward(entries []*Entry, filter WriteFilter) iter.Seq[*Entry] {
 	return func(yield func(*Entry) bool) {
 		for offset := len(entries) - 1; offset >= 0; offset-- {
-			if e := entries[offset]; e.summary != nil && !isRelevant(e.summary) {
+			e := entries[offset]
+			if first := max(offset-int(e.orderedCount), 0); filter.excludesTimes(entries[first].VisibleAt, e.GetProposalTime()) {
+				offset = first
+			} else if filter.excludesBlock(e.summary) {
 				offset -= blockLength - 1
 			} else if !yield(e) {
 				return
@@ -68,7 +85,9 @@ func summarizeEntries(entries []*Entry) {
 
 // appendIntent returns run with announced, which gets a summary if it ends a block.
 func appendIntent(run []Intent, announced Intent) []Intent {
-	announced.summary = nil
+	if announced.summary, announced.orderedCount = nil, 0; len(run) > 0 {
+		announced.orderedCount = countOrderedPredecessors(announced.Schedule, run[len(run)-1].Schedule, run[len(run)-1].orderedCount)
+	}
 	run = append(run, announced)
 	if first := len(run) - blockLength; first >= 0 && announced.Index%blockLength == 0 {
 		run[len(run)-1].summary = buildBlockSummary(func(offset int) (Schedule, *KeySet) { return run[first+offset].Schedule, &run[first+offset].Keys })

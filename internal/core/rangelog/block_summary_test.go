@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,18 +34,22 @@ func buildBacklog(t *testing.T, count int, random *rand.Rand, keyCount int) *Rep
 // searchBacklog returns the indexes of the matching entries and intents, and the number of elements that it has visited.
 func searchBacklog(state *ReplicaState, key string, now clock.Interval, usesSummaries bool) (indexes []uint64, visitCount int) {
 	hashes := []KeyHash{HashKey([]byte(key))}
-	isRelevant := func(block *BlockSummary) bool {
-		return !usesSummaries || block.MayBeVisible(now) && block.HasAnyHash(hashes)
-	}
 	visit := func(index uint64, when Schedule, keys *KeySet) {
 		if visitCount++; when.MayBeVisible(now) && keys.HasAnyHash(hashes) {
 			indexes = append(indexes, index)
 		}
 	}
-	for entry := range SearchEntriesBackward(state.Log.Decoded[3:len(state.Log.Decoded)-3], isRelevant) {
+	entries, filter := state.Log.Decoded[3:len(state.Log.Decoded)-3], WriteFilter{hashes, now}
+	foundEntries, foundIntents := slices.Clone(entries), slices.Collect(state.Intents.IterateForward())
+	slices.Reverse(foundEntries)
+	slices.Reverse(foundIntents)
+	if usesSummaries {
+		foundEntries, foundIntents = slices.Collect(SearchEntriesBackward(entries, filter)), slices.Collect(state.Intents.SearchBackward(filter))
+	}
+	for _, entry := range foundEntries {
 		visit(entry.Index, entry.Schedule, &entry.Keys)
 	}
-	for announced := range state.Intents.SearchBackward(isRelevant) {
+	for _, announced := range foundIntents {
 		visit(announced.Index, announced.Schedule, &announced.Keys)
 	}
 	return indexes, visitCount
@@ -62,6 +67,48 @@ func TestBlockSummariesHideNoWrite(t *testing.T) {
 			require.True(t, slices.Equal(expected, found), "key %q at %v", key, now)
 		}
 	}
+}
+
+// Times mostly rise, but some writes are unscheduled, are due earlier than their predecessor, or have a proposal time in the future.
+func TestOrderedRunsHideNoWrite(t *testing.T) {
+	const count = 64
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 300 {
+		state := &ReplicaState{BaseMembership: &Membership{}}
+		for index := range int64(count) {
+			entry := buildWriteEntry(t, uint64(index+1), []byte("hot"))
+			visibleAt, proposalTime := 100+index/2, 70+index/2
+			switch random.IntN(30) {
+			case 0:
+				visibleAt, proposalTime = 0, 0
+			case 1:
+				visibleAt -= random.Int64N(30)
+			case 2:
+				proposalTime += random.Int64N(30)
+			}
+			entry.Schedule = Schedule{VisibleAt: visibleAt, MaxWait: time.Duration(visibleAt - proposalTime)}
+			state.ExtendLog(entry, 0)
+		}
+		for _, entry := range state.Log.Decoded { // The omitted ones later split a run.
+			if random.IntN(20) > 0 {
+				state.Intents.insertIntent(Intent{Position: entry.Position, Schedule: entry.Schedule, Keys: entry.Keys})
+			}
+		}
+		for _, entry := range state.Log.Decoded {
+			state.Intents.insertIntent(Intent{Position: entry.Position, Schedule: entry.Schedule, Keys: entry.Keys})
+		}
+		for latest := int64(65); latest < 135; latest++ {
+			expected, _ := searchBacklog(state, "hot", clock.Interval{Latest: latest}, false)
+			found, _ := searchBacklog(state, "hot", clock.Interval{Latest: latest}, true)
+			require.True(t, slices.Equal(expected, found), "at %d", latest)
+		}
+	}
+}
+
+func TestReadVisitsNoWriteOfAnOrderedRunThatIsNotDue(t *testing.T) {
+	state := buildBacklog(t, blockLength/2, rand.New(rand.NewPCG(1, 2)), 1<<30)
+	_, visitCount := searchBacklog(state, "hot", clock.Interval{Latest: -1}, true)
+	require.Zero(t, visitCount)
 }
 
 func TestReadVisitsFewWritesOfABacklog(t *testing.T) {

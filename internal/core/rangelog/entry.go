@@ -78,8 +78,9 @@ type Entry struct {
 	storage.Position
 	Schedule
 	Keys KeySet
-	// summary is set when the entry first joins a committed log. A search reads no later field, and so one cache line.
-	summary *BlockSummary
+	// summary and orderedCount let a search skip the entry's predecessors. They are set when it first joins a committed log.
+	summary      *BlockSummary
+	orderedCount uint32
 	// Stamp has the timestamp if that is not VisibleAt. The entry is not visible before it either.
 	Stamp       Schedule
 	SealedUntil int64 // Seal.Until of a SealEntry, and otherwise zero.
@@ -229,7 +230,7 @@ func DecodeEntry(position storage.Position, data []byte) (*Entry, error) {
 
 // FindRecord returns the last write to key in entries, which are consecutive.
 func FindRecord(entries []*Entry, key []byte, hash KeyHash) *storage.Record {
-	for e := range SearchEntriesBackward(entries, func(block *BlockSummary) bool { return containsHash(block.keyHashes, hash) }) {
+	for e := range SearchEntriesBackward(entries, WriteFilter{Hashes: []KeyHash{hash}, Now: clock.Unbounded}) {
 		if !e.Keys.HasHash(hash) {
 			continue
 		}

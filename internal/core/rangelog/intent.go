@@ -13,8 +13,9 @@ type Intent struct {
 	storage.Position
 	Schedule
 	Keys                  KeySet
-	SealedUntil           int64 // As in Entry.
-	HasRelativeExpiration bool  // As in Entry.
+	SealedUntil           int64  // As in Entry.
+	HasRelativeExpiration bool   // As in Entry.
+	orderedCount          uint32 // As in Entry.
 	Restriction           *Restriction
 	SeenAt                clock.Instant
 	summary               *BlockSummary

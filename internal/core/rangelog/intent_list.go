@@ -68,13 +68,15 @@ func (l *IntentList) IterateForward() iter.Seq[*Intent] {
 	}
 }
 
-// SearchBackward yields the intents by falling position, except for blocks that isRelevant rejects.
-func (l *IntentList) SearchBackward(isRelevant BlockFilter) iter.Seq[*Intent] {
+// SearchBackward yields the intents by falling position. It may skip those that filter does not describe.
+func (l *IntentList) SearchBackward(filter WriteFilter) iter.Seq[*Intent] {
 	return func(yield func(*Intent) bool) {
 		for runIndex := len(l.earlierRuns); runIndex >= 0; runIndex-- {
 			run := l.getRun(runIndex)
 			for index := len(run) - 1; index >= 0; index-- {
-				if summary := run[index].summary; summary != nil && !isRelevant(summary) {
+				if first := max(index-int(run[index].orderedCount), 0); filter.excludesTimes(run[first].VisibleAt, run[index].GetProposalTime()) {
+					index = first
+				} else if filter.excludesBlock(run[index].summary) {
 					index -= blockLength - 1
 				} else if !yield(&run[index]) {
 					return

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
@@ -42,7 +43,7 @@ func TestIntentListMatchesASortedSet(t *testing.T) {
 		expected := slices.SortedFunc(maps.Keys(known), func(a, b storage.Position) int { return int(100*a.Term+a.Index) - int(100*b.Term+b.Index) })
 		require.Equal(t, len(expected), list.GetLength())
 		require.Equal(t, slices.ContainsFunc(expected, func(p storage.Position) bool { return p.Index <= 2 }), list.HasIndexUpTo(2))
-		backward := slices.Collect(list.SearchBackward(func(*BlockSummary) bool { return true }))
+		backward := slices.Collect(list.SearchBackward(WriteFilter{Now: clock.Unbounded}))
 		slices.Reverse(backward)
 		require.Equal(t, slices.Collect(list.IterateForward()), backward)
 		copies, expectedLists = append(copies, list), append(expectedLists, expected)

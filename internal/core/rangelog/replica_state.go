@@ -73,6 +73,10 @@ func (c *ReplicaState) ExtendLog(next *Entry, now clock.Instant) {
 	if last := c.Log.GetLast(); next.Term != last.Term {
 		c.Lineage = c.Lineage.AddTermEnd(last)
 	}
+	if count := len(c.Log.Decoded); isNew && count > 0 {
+		previous := c.Log.Decoded[count-1]
+		next.orderedCount = countOrderedPredecessors(next.Schedule, previous.Schedule, previous.orderedCount)
+	}
 	c.Log.AppendEntry(next)
 	if unstoredCount := int(next.Index - c.StoredIndex); isNew && unstoredCount >= blockLength {
 		summarizeEntries(c.Log.Decoded)

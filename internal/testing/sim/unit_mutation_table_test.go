@@ -23,6 +23,10 @@ var unitMutations = map[string][]mutation{
 	"TestRefusedWriteOfASequenceDoesNotReachTheNextLeader": {
 		{"r5-refused-proposal-is-relayed", "engine/replica/leader.go", "return p.isDiscarded", "return false"},
 	},
+	"TestOrderedRunsHideNoWrite": {
+		{"r4-run-with-earlier-time", "core/rangelog/block_summary.go", " || next.VisibleAt < previous.VisibleAt", ""},
+		{"r4-run-with-earlier-proposal", "core/rangelog/block_summary.go", " || next.GetProposalTime() < previous.GetProposalTime()", ""},
+	},
 	"TestLeaseExpiry": {
 		{"r2-no-pause-margin", "core/lease/holder.go", " - g.pauseMargin", ""},
 	},
