@@ -13,7 +13,7 @@ import (
 
 func TestAcknowledgementsAreDueTogetherOnlyAtVotersThatShareRanges(t *testing.T) {
 	e := &Engine{peers: map[topology.NodeID]*peer{}}
-	for id := range topology.NodeID(8) {
+	for id := range topology.NodeID(10) {
 		e.peerList = append(e.peerList, &peer{id: id})
 	}
 	requireAcknowledgement := func(dueAt clock.Instant, voters ...topology.NodeID) {
@@ -36,9 +36,10 @@ func TestAcknowledgementsAreDueTogetherOnlyAtVotersThatShareRanges(t *testing.T)
 	requireAcknowledgement(30, 0, 1)
 	requireAcknowledgement(10, 2, 3)
 	requireAcknowledgement(20, 4, 5)
-	requireAcknowledgement(40, 1, 2, 6)
+	requireAcknowledgement(35, 7, 8)
+	requireAcknowledgement(40, 1, 2, 6, 7)
 	require.Empty(t, listDueVoters(5))
-	require.Equal(t, []topology.NodeID{0, 1, 2, 3, 6}, listDueVoters(10))
+	require.Equal(t, []topology.NodeID{0, 1, 2, 3, 6, 7, 8}, listDueVoters(10))
 	require.Equal(t, []topology.NodeID{4, 5}, listDueVoters(20))
 	require.Empty(t, listDueVoters(40))
 
