@@ -16,6 +16,8 @@ const (
 	maxDiskReadCount = 256
 	// minDiskReadTimeout applies while no read is overdue, so that a working disk also serves the end of a long pipeline.
 	minDiskReadTimeout = 100 * time.Millisecond
+	// diskWorkerIdleTimeout keeps a goroutine for further reads, because a new one has to grow its stack.
+	diskWorkerIdleTimeout = 100 * time.Millisecond
 
 	errDiskReadTimeout command.Error = "TRYAGAIN timeout while this node was reading from its disk"
 )
@@ -24,18 +26,38 @@ const (
 type diskReader struct {
 	backend   Backend
 	semaphore chan struct{}
+	handOff   chan *diskRead // Unbuffered, to an idle worker.
 	// overdueCount counts the calls that have outlasted their deadlines and not returned.
 	overdueCount atomic.Int32
 }
 
 // diskRead shares no memory with its caller's next command, since it may outlast the current one.
 type diskRead struct {
+	slot     topology.Slot
 	keys     [][]byte
 	records  []storage.Record
 	buffer   []byte
 	now      clock.Interval
 	isServed bool
 	done     chan struct{}
+}
+
+func newDiskReader(backend Backend, maxReadCount int) *diskReader {
+	return &diskReader{backend: backend, semaphore: make(chan struct{}, maxReadCount), handOff: make(chan *diskRead)}
+}
+
+func (r *diskReader) runWorker(read *diskRead) {
+	for idleTimer := time.NewTimer(diskWorkerIdleTimeout); ; {
+		read.now, read.isServed = r.backend.ReadLocal(read.slot, read.keys, read.records, &read.buffer)
+		<-r.semaphore
+		close(read.done)
+		idleTimer.Reset(diskWorkerIdleTimeout)
+		select {
+		case read = <-r.handOff:
+		case <-idleTimer.C:
+			return
+		}
+	}
 }
 
 // readBefore is Backend.ReadLocal with a deadline. After errDiskReadTimeout, *buffer may be nil.
@@ -57,15 +79,15 @@ func (r *diskReader) readBefore(deadline time.Time, slot topology.Slot, keys [][
 			return clock.Unbounded, false, errDiskReadTimeout
 		}
 	}
-	read := &diskRead{keys: make([][]byte, len(keys)), records: make([]storage.Record, len(keys)), buffer: *buffer, done: make(chan struct{})}
+	read := &diskRead{slot: slot, keys: make([][]byte, len(keys)), records: make([]storage.Record, len(keys)), buffer: *buffer, done: make(chan struct{})}
 	for index, key := range keys {
 		read.keys[index] = bytes.Clone(key)
 	}
-	go func() {
-		read.now, read.isServed = r.backend.ReadLocal(slot, read.keys, read.records, &read.buffer)
-		<-r.semaphore
-		close(read.done)
-	}()
+	select {
+	case r.handOff <- read:
+	default:
+		go r.runWorker(read)
+	}
 	select {
 	case <-read.done:
 		*buffer = read.buffer

@@ -24,7 +24,8 @@ func TestReadsFromAStalledDiskTimeOut(t *testing.T) {
 func TestDiskReaderBoundsItsThreadsAndRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		backend := &fakeBackend{records: map[string]storage.Record{uncachedKey: {Version: 7}}, diskReads: make(chan struct{})}
-		reader := diskReader{backend: backend, semaphore: make(chan struct{}, 2)}
+		reader := newDiskReader(backend, 2)
+		defer time.Sleep(2 * diskWorkerIdleTimeout) // synctest fails if a worker remains.
 		key, records := []byte(uncachedKey), make([]storage.Record, 1)
 		readKey := func(timeout time.Duration) (time.Duration, error) {
 			startedAt := time.Now()

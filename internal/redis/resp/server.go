@@ -147,7 +147,7 @@ type Server struct {
 	scripts     command.ScriptRegistry
 	longScripts *semaphore.Weighted // Of those without keys.
 	keySampler  keySampler
-	diskReader  diskReader
+	diskReader  *diskReader
 	// These count the connections that have queued writes, and waiting reads.
 	writerCount, readerCount atomic.Int32
 	// connectionGroup counts the goroutines of connections and listeners. It is incremented under mutex, before shutdown.
@@ -183,7 +183,7 @@ func NewServer(backend Backend, options Options) (*Server, error) {
 	server := &Server{
 		handshakes:   newHandshakeLimiter(),
 		longScripts:  semaphore.NewWeighted(1),
-		diskReader:   diskReader{backend: backend, semaphore: make(chan struct{}, maxDiskReadCount)},
+		diskReader:   newDiskReader(backend, maxDiskReadCount),
 		poller:       poller,
 		inputMonitor: InputMonitor{AwaitReaders: poller.AwaitDispatch},
 		backend:      backend,
