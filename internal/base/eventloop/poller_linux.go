@@ -39,6 +39,7 @@ type Poller struct {
 	loopStarts chan struct{}
 	// waiterThread belongs to the loop that has set hasWaiter.
 	waiterThread priorityThread
+	reservation  *cpuReservation
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -69,7 +70,7 @@ func NewPoller() (*Poller, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Poller{epoll: epoll, loopStarts: make(chan struct{}, maxSpareCount), policy: newWaitPolicy()}
+	p := &Poller{epoll: epoll, loopStarts: make(chan struct{}, maxSpareCount), policy: newWaitPolicy(), reservation: reserveFirstCPU()}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.startLoop()
@@ -182,6 +183,7 @@ func (p *Poller) waitForEvents(buffer *eventBuffer) {
 		threadID = unix.Gettid()
 	}
 	p.waiterThread.moveToThread(threadID)
+	p.reservation.moveToThread(threadID)
 	var events []unix.EpollEvent
 	if shouldBlock {
 		events = blockUntilEvents(p.epoll.descriptor, buffer[:])
