@@ -39,7 +39,6 @@ type Poller struct {
 	loopStarts chan struct{}
 	// waiterThread belongs to the loop that has set hasWaiter.
 	waiterThread priorityThread
-	reservation  *cpuReservation
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -70,7 +69,7 @@ func NewPoller() (*Poller, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Poller{epoll: epoll, loopStarts: make(chan struct{}, maxSpareCount), policy: newWaitPolicy(), reservation: reserveFirstCPU()}
+	p := &Poller{epoll: epoll, loopStarts: make(chan struct{}, maxSpareCount), policy: newWaitPolicy()}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.startLoop()
@@ -183,7 +182,6 @@ func (p *Poller) waitForEvents(buffer *eventBuffer) {
 		threadID = unix.Gettid()
 	}
 	p.waiterThread.moveToThread(threadID)
-	p.reservation.moveToThread(threadID)
 	var events []unix.EpollEvent
 	if shouldBlock {
 		events = blockUntilEvents(p.epoll.descriptor, buffer[:])
