@@ -119,6 +119,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [The read path](read-path.md)
 - [Reads while the disk stalls](stalled-disk-reads.md)
 - [Event loops for clients](event-loops.md)
+- [The tail of reads that wait for no write](read-tail.md)
 - [CPU cost of the engine](engine-cost.md)
 - [Several engines in a node](shards.md)
 - [Packed log entries, and what a write still costs](packed-log.md)

@@ -92,3 +92,4 @@ than `GOMAXPROCS` + 1. The same load then had 7 to 10 goroutines in loops or han
 Such a poll now sets the timer again.
 
 The wait that keeps the processor was [removed later](speed-limits.md#not-shown-to-be-at-a-limit), because it lengthened the tail of checks beside many writes.
+It [returned in another form](read-tail.md), once the cause of that tail was known.

@@ -3,7 +3,8 @@
 //
 // A loop is a role of a goroutine. A handler that is about to block, or to compute for long, calls Socket.LeaveLoop and
 // continues on the same stack, while another goroutine takes the role. All loops of a Poller share one queue of ready
-// sockets, and their number follows its length.
+// sockets, and their number follows its length. At most one waits for events, in the way that waitPolicy chooses
+// (journal/read-tail.md).
 //
 // Only Linux has loops. Elsewhere each handler runs on its connection's goroutine, in the runtime's poller.
 package eventloop
