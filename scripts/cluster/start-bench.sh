@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
 # Usage: start-bench.sh CLUSTER_DIRECTORY HOST STATE_DIRECTORY RESULT_FILE START_EPOCH [BENCH_FLAG...]
 # Run on every host, with equal START_EPOCH (seconds since 1970) and flags. Starts the host's share of the load in the
-# background. The measurement starts at START_EPOCH, after a warm-up of 10 s; run this at least 30 s before it.
+# background. The measurement starts at START_EPOCH, after WARM_UP_SECONDS, by default 10; run this at least 20 s before those.
 # The log of its writes stays in STATE_DIRECTORY, for verify-keys.sh.
 source "$(dirname "$0")/common.sh"
 require_arguments 5 "$@"
-directory=$1 state=$3 result=$4 warm_up_seconds=10
+directory=$1 state=$3 result=$4 warm_up_seconds=${WARM_UP_SECONDS:-10}
 find_share "$directory" "$2"
 
 mkdir -p "$state"
