@@ -37,7 +37,7 @@ Runs alternated. Times are in ms. A *stalled* process was stopped with `SIGSTOP`
 1. **The pacer** of routed requests had its own thread, so each check woke at least two. In the runtime's poller one thread can do both. That saves
    about 5% without stalls, which is near the noise, and 15% with them. Alone it catches up more slowly, because one thread then does more.
 2. **Batches of reads.** When 16 attempts wait in a pool, they go on one connection with one send. A late pacer starts up to 128 reads in one call, so it reaches that
-   state although connections are idle. A program's goroutines reach it only once the connections are in use. The generator also stopped copying replies.
+   state although connections are idle. Item 6 does the same for a program's goroutines. The generator also stopped copying replies.
    Replies keep their order, so a read that waits for a write now delays its batch. The others are repeated on connections of their own after 10 to 20 ms,
    if a later read has overtaken the batch. Without that condition the figures were the same, but a stall alone would repeat every batch.
    The proxy's reads join no batch: a slow client may block the delivery of its replies, and so would delay other clients.
@@ -53,6 +53,17 @@ Runs alternated. Times are in ms. A *stalled* process was stopped with `SIGSTOP`
 
 5. **The pacer wakes for writes at most every 0.25 ms,** and otherwise sends them when it wakes for a check. At 15,000 small writes a second the generator took 0.51 to 0.54 cores
    instead of 0.65 to 0.72. The median lateness rose from 0.03 to 0.13 ms, which the latency of writes includes. Checks are never delayed so.
+
+6. **A burst of separate calls.** The Go client gained little from item 2, because each of its goroutines found an idle connection. So once a node has answered none of
+   16 attempts, further reads wait for a full batch, for any reply, or for 1 ms. Without stalls, 8,000 checks/s cost 107 to 117 µs each before and after items 1 to 5.
+
+| `scripts/clientbench`, 12,500 checks/s, stalled for 30 ms of 60 | Check p50 | Check p99 | µs of CPU for each |
+|---|---|---|---|
+| Before | 21, 26, 14 | 104, 108, 61 | 68, 61, 64 |
+| 2 and 3 | 18, 11, 11 | 87, 46, 44 | 64, 59, 60 |
+| And 6 | 9.8, 7.9, 7.2 | 43, 39, 39 | 60, 58, 58 |
+
+With the nodes stalled too, the p99 was 83, 184 and 100 before, and 72, 78 and 95 after. A late `bench` still batches sooner than a program can, since it knows its whole backlog.
 
 A late generator also [doubled its own load](bugs/late-generator-takes-over.md).
 

@@ -7,6 +7,7 @@ import "time"
 const (
 	// readBatchSize is the number of waiting attempts from which a pool sends them as a batch, and the size of a batch.
 	readBatchSize = 16
+	maxHoldTime   = time.Millisecond
 	// maxBatchSilence exceeds the wait of a read for a node's clock. A longer wait is for a write or a disk.
 	maxBatchSilence = 10 * time.Millisecond
 	// maxReplyReordering is how much later than an unanswered attempt an answered one may have been sent, unless the first waits.
@@ -24,6 +25,32 @@ func (l *readLink) isBlocked(now instant) bool {
 // mayJoinBatch is false for a Relay, whose reservations and blocking deliveries would affect the reads of other clients.
 func (read *Read) mayJoinBatch() bool {
 	return !read.needsOwnLink && !read.IsSlow && read.Relay == nil && read.Group == 0
+}
+
+// holdAttempt queues a for a batch if it is part of a burst, in which the node has answered none of readBatchSize attempts.
+// The queue is sent with the next reply, when it has a batch, or after maxHoldTime.
+func (p *readPool) holdAttempt(a readAttempt, now instant) (isHeld bool) {
+	if p.sentSinceReplyCount < readBatchSize || len(p.idleLinks) == 0 || !a.read.mayJoinBatch() {
+		return false
+	}
+	if p.waitingAttempts = append(p.waitingAttempts, a); len(p.waitingAttempts) >= readBatchSize {
+		p.sendWaitingAttempts(now)
+	} else if !p.hasHoldTimer {
+		p.hasHoldTimer = true
+		time.AfterFunc(maxHoldTime, p.sendHeldAttempts)
+	}
+	return true
+}
+
+func (p *readPool) sendHeldAttempts() {
+	p.reader.mutex.Lock()
+	defer p.reader.releaseMutex()
+	now := readClock()
+	p.hasHoldTimer = false
+	p.sendWaitingAttempts(now)
+	if len(p.waitingAttempts) > 0 {
+		p.dialIfNeeded(now)
+	}
 }
 
 // completeBatch takes a link with one attempt, and adds the first waiting attempts if there is a backlog.

@@ -43,6 +43,24 @@ func TestOnlyBacklogIsSentInBatches(t *testing.T) {
 	}
 }
 
+func TestUnansweredBurstIsSentInBatches(t *testing.T) {
+	pool := newUnconnectedPool(maxLinkDepth)
+	pool.node.site = new(site)
+	pool.hasHoldTimer = true // The test takes the timer's role.
+	for index := range 2*readBatchSize + 3 {
+		read := Read{readState: readState{isActive: true, hash: uint64(index)}}
+		pool.addAttempt(read.newAttempt(0), readClock())
+	}
+	require.Len(t, pool.idleLinks, maxLinkDepth-readBatchSize-1)
+	require.Len(t, pool.waitingAttempts, 3)
+	pool.reader.unflushedLinks = nil
+	for _, l := range pool.idleLinks {
+		l.isFlushing = true // It has no socket.
+	}
+	pool.sendHeldAttempts()
+	require.Empty(t, pool.waitingAttempts)
+}
+
 func TestWaitingReadDelaysNoReadOfItsBatch(t *testing.T) {
 	release := make(chan struct{})
 	reader := startReader(t, routingtest.StartCluster(t, func(request routingtest.Request) string {

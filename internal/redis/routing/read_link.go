@@ -50,7 +50,7 @@ func (l *readLink) sendAttempt(a readAttempt, now instant) {
 	if a.sentAt = now; len(l.attempts) == 0 {
 		l.progressAt = now
 	}
-	if l.hasBatch() {
+	if l.pool.sentSinceReplyCount++; l.hasBatch() {
 		a.read.batchLink = l
 	}
 	l.attempts, l.unansweredSize = append(l.attempts, a), l.unansweredSize+a.size
@@ -146,7 +146,7 @@ func (l *readLink) addReply(reply, refusal []byte) (isAttemptEnd bool, _ error) 
 		return false, nil
 	}
 	l.pool.answeredCount.Add(1)
-	l.pool.lastAnsweredSentAt = max(l.pool.lastAnsweredSentAt, a.sentAt)
+	l.pool.lastAnsweredSentAt, l.pool.sentSinceReplyCount = max(l.pool.lastAnsweredSentAt, a.sentAt), 0
 	replies, refusal := l.takeReplies(), l.refusal
 	defer clear(replies)
 	l.replyCount, l.refusal = 0, nil

@@ -43,7 +43,9 @@ type readPool struct {
 	waitingAttempts      []readAttempt
 	dialCount            int
 	redialAt, lastUsedAt instant
-	lastAnsweredSentAt   instant       // The latest sentAt of an answered attempt.
+	lastAnsweredSentAt   instant // The latest sentAt of an answered attempt.
+	sentSinceReplyCount  int     // Of attempts.
+	hasHoldTimer         bool
 	handshakeDuration    time.Duration // Of the newest link.
 	answeredCount        atomic.Int64  // Of attempts.
 }
@@ -70,7 +72,7 @@ func (p *readPool) addAttempt(a readAttempt, now instant) {
 		}
 		return
 	}
-	if p.assignLink(a, now) == nil {
+	if !p.holdAttempt(a, now) && p.assignLink(a, now) == nil {
 		p.waitingAttempts = append(p.waitingAttempts, a)
 	}
 	p.dialIfNeeded(now)
