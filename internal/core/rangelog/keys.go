@@ -21,6 +21,12 @@ type KeySet struct {
 	rest  *[]KeyHash // Sorted.
 }
 
+// NewSingleKeySet returns the set of an entry that writes one key.
+func NewSingleKeySet(hash KeyHash) KeySet { return KeySet{Count: 1, first: hash} }
+
+// GetFirstHash requires a Count of at least one.
+func (s *KeySet) GetFirstHash() KeyHash { return s.first }
+
 func (s *KeySet) addHash(hash KeyHash) {
 	switch s.Count++; s.Count {
 	case 1:

@@ -60,6 +60,7 @@ func listSamples() []sample {
 		newSample(VoterReport{1, 2, 3, 4, 5, 6, true, false, true, time.Second, clock.Exchange{
 			SentAt: 7, HoldTime: 8, LatestAtRequest: 9, EarliestAtReply: -10, HasSource: true,
 		}, 500, time.Second}, (*Decoder).ReadVoterReport),
+		newIntentRunSample(),
 		newSample(Cover{2, 3, true, 1 << 50}, (*Decoder).ReadCover),
 		newSample(Epoch{2, lineage.Ancestry{1 << 50, 2 << 50}, 3 << 50}, (*Decoder).ReadEpochRecord),
 		newSample(Leader{1, 2}, (*Decoder).ReadLeader),

@@ -84,7 +84,7 @@ func (k Kind) isAboutRange() bool {
 		RosterIntentKind, VoterIntentKind, SealIntentKind, ReleaseKind, LeaderKind, SnapshotPendingKind, DigestKind, EpochKind, BlockageKind,
 		RaftKind, DurableKind, LeaderlessKind, RecoveryQueryKind, RecoveryAnswerKind, FeedEntryKind, SnapshotChunkKind,
 		ProposalKind, RefusalKind, ForwardKind, ForwardReplyKind, ForwardAdmissionKind, ForwardRenewalKind, UncommittedEntryKind, ReleasedTermKind,
-		RelayFollowKind, RelayUnfollowKind, RelayEndKind:
+		RelayFollowKind, RelayUnfollowKind, RelayEndKind, IntentRunKind:
 		return true
 	default:
 		return false

@@ -45,19 +45,26 @@ func (v *voter) announceEntries(entries []*rangelog.Entry) {
 	r := v.replica
 	var scratch [512]byte
 	records, isUrgent := scratch[:0], v.role != consensus.Follower
-	for _, announced := range entries {
-		if announced.VisibleAt != 0 {
+	for length := 0; len(entries) > 0; entries = entries[length:] {
+		first := entries[0]
+		if first.VisibleAt != 0 {
 			r.fedIndex = 0
 		}
-		if isUrgent = isUrgent || announced.MayBeVisible(r.engine.clock.wall); announced.Kind != rangelog.RosterEntry {
-			records = message.AppendIntent(records, r.id, announced, 0, 0)
-			continue
+		if length = 1; r.engine.cluster.SupportsIntentRuns() {
+			length = max(message.CountIntentRun(entries), 1)
 		}
-		for index := range r.subscribers {
-			s := r.subscribers[index].stream
-			s.state.Records = message.AppendIntent(append(s.state.Records, records...), r.id, announced, s.state.Grantee.Node, s.state.Grantee.Process)
+		switch isUrgent = isUrgent || first.MayBeVisible(r.engine.clock.wall); {
+		case length > 1:
+			records = message.AppendIntentRun(records, r.id, entries[:length])
+		case first.Kind != rangelog.RosterEntry:
+			records = message.AppendIntent(records, r.id, first, 0, 0)
+		default:
+			for index := range r.subscribers {
+				s := r.subscribers[index].stream
+				s.state.Records = message.AppendIntent(append(s.state.Records, records...), r.id, first, s.state.Grantee.Node, s.state.Grantee.Process)
+			}
+			records = records[:0]
 		}
-		records = records[:0]
 	}
 	r.broadcastBytes(records, isUrgent)
 }

@@ -219,6 +219,10 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 				e.getReplica(d.Range).recordIntent(p, announced)
 			}
 		}
+	case message.IntentRunKind:
+		if run := d.ReadIntentRun(); d.IsValid() {
+			e.recordIntentRun(p, d.Range, &run)
+		}
 	case message.SettingsTimestampKind:
 		p.holderStream.settings.ReceiveTimestamp(d)
 	case message.SettingsChunkKind:

@@ -3,8 +3,10 @@ package replica
 import (
 	"time"
 
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/lease"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
@@ -30,6 +32,14 @@ func (f *duplicateFilter) addIntent(position storage.Position) {
 		f.term, f.firstIndex = position.Term, position.Index
 	}
 	f.lastIndex = position.Index
+}
+
+func (e *Engine) recordIntentRun(from *peer, rangeID topology.RangeID, run *message.IntentRun) {
+	for offset := range run.GetLength() {
+		if !e.filters[rangeID].hasIntent(run.GetPosition(offset)) {
+			e.getReplica(rangeID).recordIntent(from, run.GetIntent(offset))
+		}
+	}
 }
 
 func (r *replica) recordIntent(from *peer, announced rangelog.Intent) {

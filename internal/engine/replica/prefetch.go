@@ -99,7 +99,7 @@ func (e *Engine) prefetchMessage(from *peer, channel transport.Channel, d messag
 		switch d.Kind {
 		case message.AcknowledgeKind:
 			isNeeded, hasAcknowledgements = true, true
-		case message.KeyIntentKind:
+		case message.KeyIntentKind, message.IntentRunKind:
 			isNeeded = !e.filters[d.Range].hasIntent(d.ReadPosition())
 		case message.ReleaseKind:
 			isNeeded = d.ReadNumber() > e.filters[d.Range].releasedIndex

@@ -11,6 +11,8 @@ var mutations = []mutation{
 		"base := max(r.state.ReleasedIndex, v.log.HardState.Commit)\nentries := v.log.GetEntriesAfter(base)"},
 	{"r1-no-intent-for-replaced-entry", "engine/replica/raft_voter.go", "v.announceEntries(ready.Entries)",
 		"for _, next := range ready.Entries {\nif !slices.ContainsFunc(slices.Collect(v.replica.state.Intents.IterateForward()), func(known *rangelog.Intent) bool { return known.Index == next.Index }) {\nv.announceEntries([]*rangelog.Entry{next})\n}\n}"},
+	{"r1-intent-run-lacks-first-entry", "engine/replica/lease_intent.go", "if !e.filters[rangeID].hasIntent(run.GetPosition(offset)) {", "if offset > 0 {"},
+	{"r1-intent-run-repeats-first-key", "engine/message/intent_run.go", "r.hashes[offset*keyHashSize:]", "r.hashes"},
 	{"r1-stream-gap-ignored", "core/lease/stream.go", "!s.acceptSequence(reply.Sequence)", "!s.acceptSequence(s.receiveSequence+1)"},
 	{"r1-cover-survives-new-stream", "engine/replica/placement.go", "if l.IsCovering {\n", "if false {\n"},
 	{"r1-intent-without-cover", "engine/replica/lease_intent.go", "l == nil || !l.IsCovering {", "l == nil {"},
