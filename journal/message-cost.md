@@ -54,6 +54,9 @@ With three voters and nine non-voters at 2,500 writes a second, two pairs of run
 | Before | 23.2, 22.9, 22.9 | 9,200; 7,500 | 126,000 | 520; 606 to 614 | 242 to 244 |
 | After | 15.4, 15.0, 16.0 | 5,700; 4,500 | 76,000 | 520; 606 to 614 | 236 to 238 |
 
+On 110 machines at the peak, an edge node then sent 2,000 to 4,700 datagrams a second instead of 3,500 to 15,700. Sending was 4% of its profile instead of 7%, and 16% of a voter's instead of 22%.
+Those two runs also differ in other changes, and in their steal.
+
 With few peers and one shard, as in `scripts/measure-fan-out.sh` with nine non-voters, the changes other than the emulator's gained nothing: 232 and 241 µs for a write at a voter before, 233 and 239 after.
 
 ## Costs
@@ -73,6 +76,7 @@ With few peers and one shard, as in `scripts/measure-fan-out.sh` with nine non-v
 | Polls from the first two wake-ups in one interval | The first version. An idle non-voter had up to 14% more context switches than without polls, for the empty ones. A moving average decides now, and it has 2 to 7% fewer |
 | `sendmmsg` for many peers | Not built. The entry into the kernel is a thirtieth of a `sendmsg`; the rest is per packet |
 | Fewer copies, and no zeroing of payloads | Not built. All copies of a voter at the peak are 7% of it, with those of the store and the log, and allocating payloads is 0.8% of an edge node |
+| Fewer duplicate entries at sites with two copies | Not built. On 110 machines about an eighth of the entries arrived twice, mostly because one shard of one copy kept its [relay](relays.md) suspended: a single late entry extends a suspension, even if the voter's feed was as late. I estimate 1% of all CPU time, and the rule protects the reads |
 
 ## What stands in the way
 
