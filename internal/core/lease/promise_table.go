@@ -176,7 +176,7 @@ func (t *PromiseTable) Evaluate(c *rangelog.ReplicaState, now *clock.Reading, wa
 
 // findLastVoterChange returns the last change of the voter set after the visible prefix and up to limit, or zero.
 func findLastVoterChange(c *rangelog.ReplicaState, limit uint64) uint64 {
-	for index := limit; index > c.Visible.Index && c.GetMembership(index) != c.GetMembership(c.Visible.Index); index-- {
+	for index := min(limit, c.MaxVoterEntryIndex); index > c.Visible.Index && c.GetMembership(index) != c.GetMembership(c.Visible.Index); index-- {
 		if c.Log.GetEntry(index).Kind == rangelog.VoterEntry {
 			return index
 		}

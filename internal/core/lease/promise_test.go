@@ -33,7 +33,7 @@ func newSchedule(milliseconds int) rangelog.Schedule {
 	return rangelog.Schedule{VisibleAt: getWallTime(milliseconds), MaxWait: time.Duration(milliseconds) * time.Millisecond}
 }
 
-func appendEntry(t *testing.T, c *rangelog.ReplicaState, data []byte) *rangelog.Entry {
+func appendEntry(t testing.TB, c *rangelog.ReplicaState, data []byte) *rangelog.Entry {
 	t.Helper()
 	next, err := rangelog.DecodeEntry(storage.Position{Term: 2, Index: c.Log.GetLastIndex() + 1}, data)
 	require.NoError(t, err)
@@ -178,6 +178,19 @@ func TestPassedPromisesDoNotAccumulateWithoutCopy(t *testing.T) {
 	h.addPromises(11, 100, 1)
 	require.Zero(t, h.getShowableIndex(200))
 	require.Equal(t, []voterPromises{{voter: 1, passedIndex: 11, pending: []receivedPromise{}}}, h.voters)
+}
+
+// A roster change or a seal gives the pending entries another Membership than the visible ones.
+func BenchmarkEvaluateAfterRosterChange(b *testing.B) {
+	h := newTestHolder(5)
+	appendEntry(b, h.ReplicaState, rangelog.EncodeRosterChange([]rangelog.Member{{Node: 9, Process: 9}}))
+	for range 100 {
+		appendEntry(b, h.ReplicaState, encodeWrite(newSchedule(500)))
+	}
+	h.ReleasedIndex = h.Log.GetLastIndex()
+	for now, wall := readClocks(100); b.Loop(); {
+		h.Evaluate(h.ReplicaState, now, wall)
+	}
 }
 
 func TestShowableIndex(t *testing.T) {

@@ -24,6 +24,9 @@ type ReplicaState struct {
 	DurableIndex   uint64           // Maintained at voters only.
 	ConsistentFrom storage.Position // See metadata.
 
+	// MaxVoterEntryIndex is at least the index of every VoterEntry of Log.
+	MaxVoterEntryIndex uint64
+
 	Intents IntentList // Unresolved.
 	// RestrictingIntents are those of Intents that have a Restriction.
 	RestrictingIntents IntentList
@@ -76,6 +79,9 @@ func (c *ReplicaState) ExtendLog(next *Entry, now clock.Instant) {
 	if count := len(c.Log.Decoded); isNew && count > 0 {
 		previous := c.Log.Decoded[count-1]
 		next.orderedCount = countOrderedPredecessors(next.Schedule, previous.Schedule, previous.orderedCount)
+	}
+	if next.Kind == VoterEntry {
+		c.MaxVoterEntryIndex = max(c.MaxVoterEntryIndex, next.Index)
 	}
 	c.Log.AppendEntry(next)
 	if unstoredCount := int(next.Index - c.StoredIndex); isNew && unstoredCount >= blockLength {
