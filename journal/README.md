@@ -99,6 +99,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [The store with 150 million keys](store-at-full-size.md)
 - [Compression with trained dictionaries](compression.md)
 - [An encoder of zstd blocks, and a cache of plain values](block-encoder.md)
+- [An applied write at a non-voter, and the reads beside it](applied-write.md)
 - [Copying all ranges to an empty node](large-copies.md)
 - [The rates of SCAN, copies and loads](bulk-rates.md)
 - [The change stream](change-stream.md)
