@@ -65,6 +65,14 @@ Runs alternated. Times are in ms. A *stalled* process was stopped with `SIGSTOP`
 
 With the nodes stalled too, the p99 was 83, 184 and 100 before, and 72, 78 and 95 after. A late `bench` still batches sooner than a program can, since it knows its whole backlog.
 
+A second run at 40 sites, with items 1 to 4, still had generators up to 20 s late on machines with over 50% steal, and up to 63% of a site's reads were hedged. Two more changes followed.
+
+7. **Late reads are checked at most 50,000 times a second in all.** Each was checked at least every 50 ms under the mutex, so a long backlog took the CPU that should drain it.
+   With a third of a CPU for the generator and both nodes paused for 1.5 s, the lateness p99 fell from 885, 672 and 672 to 614, 557 and 483, and the check p99 from 1,851, 1,737 and 1,753 to 1,638, 1,589 and 1,540.
+   The cost is a later second hedge or fallback: up to 0.25 s with 12,500 unanswered reads.
+8. **A slow copy gets one read in 16.** A copy that is short of CPU still answers, so it kept its reads, and they were sent twice. With one node stalled 78% of the time, for 1 to 8 ms,
+   the check p99 fell from 33, 30 and 28 to 24, 13 and 17, and the hedges by 19 to 39%. Without stalls it was 13, 15 and 13 before, and 13, 15 and 16 after. The other copy then needs both halves in its cache.
+
 A late generator also [doubled its own load](bugs/late-generator-takes-over.md).
 
 ## What failed
@@ -75,9 +83,23 @@ A late generator also [doubled its own load](bugs/late-generator-takes-over.md).
 | Replies and the pacer on one event loop | 0.74, 0.74, 0.83, 0.78, 0.69 | 0.80, 0.78, 0.76, 0.67 |
 | `GOMAXPROCS=1`, where a collection or a handshake stops everything | 0.65, 0.63 | 0.76, 0.86 |
 
-I expected a storm of hedges after a stall of the client. There was none: 4% of the reads were hedged with stalls, and 5% without.
+I expected a storm of hedges after a stall of the client alone. There was none: 4% of the reads were hedged with stalls, and 5% without.
+
+## Four sites on one machine
+
+32 CPUs, two nodes and one copy at each site, 300,000 keys, 7 s. The runs did not alternate, and their steal differs. *After* includes that day's changes of the nodes, and a warm-up of 8 s instead of 4.
+
+| Load | | Steal, % | Failed writes, % | Check p99 | Lateness p99 | Cores of a generator |
+|---|---|---|---|---|---|---|
+| 100,000 checks/s, 60,000 writes/s | Before | 17, 15, 22 | 0.3, 0.8, 0.8 | 2,327, 2,523, 4,096 | 1,901, 2,425, 3,932 | 2.5, 2.5, 2.3 |
+| | After | 7, 20, 44 | 0, 0, 1.9 | 34, 1,098, 12,912 | 17, 1,065, 12,845 | 1.6, 1.4, 1.1 |
+| 10,000 checks/s, 120,000 writes/s | Before | 21, 38, 14 | 9.2, 13, 4.9 | 4,063, 7,471, 1,008 | 3,572, 7,340, 934 | 1.7, 1.5, 1.8 |
+| | After; a third run did not end in time | 1, 16 | 1.0, 0.02 | 114, 59 | 1,655, 3,211 | 1.4, 1.2 |
 
 ## What stands in the way
+
+The nodes and generators of that test need 23 to 26 of the 32 CPUs, which the host does not reliably give. A generator has one pacer for up to 40,000 requests a second, and it was late while
+a fifth of the CPUs were idle. Whether more pacers or a less contended mutex would help was not measured.
 
 Without a backlog, a check still has its own send and about one context switch at the client. Fewer need reads that share a connection at all times,
 and so replies out of order, or a node that refuses a read instead of waiting. That is also the only remedy for `waiting-reads-exhaust-connections`:

@@ -44,6 +44,28 @@ func getHedgeDelay(holders []*Node) time.Duration {
 }
 
 const (
+	// A copy is slow if its latency exceeds both minSlowLatency and slowLatencyFactor times that of another.
+	minSlowLatency    = 2 * time.Millisecond
+	slowLatencyFactor = 4
+	// A slow copy still gets one of readsPerLatencySample reads, which show its recovery.
+	readsPerLatencySample = 16
+)
+
+// avoidSlowCopy replaces the first target of a read by a much faster copy in its site. A slow copy still answers, so it is
+// rarely late, and each of its reads would be sent twice.
+func (r *Reader) avoidSlowCopy(read *Read, target *Node) *Node {
+	latency := target.latency.getLatency()
+	if latency <= minSlowLatency || len(read.triedNodes) > 0 || read.Group != 0 || r.statistics.ReadCount%readsPerLatencySample == 0 {
+		return target
+	}
+	other := selectResponsiveNode(read.Slot, target.site.getHolders(read.Slot), []*Node{target})
+	if other == nil || other.lateSince.Load() != 0 || latency <= slowLatencyFactor*other.latency.getLatency() {
+		return target
+	}
+	return other
+}
+
+const (
 	// readsPerWastedHedge limits the hedges that gain nothing to about 3% of the reads.
 	readsPerWastedHedge = 32
 	// hedgesPerUrgency is the size of the burst that each level of urgency adds.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/redis/routing/routingtest"
 )
 
 func TestHedgeDelayFollowsTheFasterCopyThroughStalls(t *testing.T) {
@@ -62,4 +64,35 @@ func TestWaitsForWritesLeaveHedgesForAStall(t *testing.T) {
 	for range hedgesPerUrgency {
 		require.True(t, budget.admitHedge(getUrgency(time.Millisecond, time.Millisecond, true)))
 	}
+}
+
+func TestReadsAvoidSlowCopyExceptForSamples(t *testing.T) {
+	router, recordRoundTrip := newUnconnectedRouter(routingtest.StartCluster(t, nil, "a-0", "a-1"))
+	recordRoundTrip("a", 1)
+	reader, copies := &Reader{router: router}, router.getSites()[0].getHolders(0)
+	countFirstCopyReads := func(firstLatency, secondLatency time.Duration) (readCount int) {
+		copies[0].latency.nanoseconds.Store(int64(firstLatency))
+		copies[1].latency.nanoseconds.Store(int64(secondLatency))
+		for range readsPerLatencySample {
+			if reader.statistics.ReadCount++; reader.avoidSlowCopy(new(Read), copies[0]) == copies[0] {
+				readCount++
+			}
+		}
+		return readCount
+	}
+	require.Equal(t, 1, countFirstCopyReads(time.Second, time.Millisecond))
+	require.Equal(t, readsPerLatencySample, countFirstCopyReads(time.Second, time.Second/2), "both are slow")
+	require.Equal(t, readsPerLatencySample, countFirstCopyReads(minSlowLatency, time.Microsecond), "both are fast")
+	copies[1].SetFailure(errNodeDown)
+	require.Equal(t, readsPerLatencySample, countFirstCopyReads(time.Second, time.Millisecond), "the fast copy is down")
+}
+
+func TestLongBacklogIsCheckedLessOften(t *testing.T) {
+	router, recordRoundTrip := newUnconnectedRouter(routingtest.StartCluster(t, nil, "a-0"))
+	recordRoundTrip("a", 1)
+	router.options.FallbackDelay = defaultFallbackDelay
+	reader, read := &Reader{router: router}, &Read{readState: readState{triedNodes: router.getSites()[0].getHolders(0)}}
+	require.Equal(t, defaultFallbackDelay/2, reader.hedgeRead(read, time.Second))
+	reader.reads = make(readHeap, time.Second/minCheckSpacing)
+	require.Equal(t, time.Second, reader.hedgeRead(read, time.Second))
 }

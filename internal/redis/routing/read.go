@@ -18,6 +18,10 @@ const (
 	maxReadRetryDelay = 500 * time.Millisecond
 )
 
+// minCheckSpacing bounds the rate of the repeated checks of all late reads. Otherwise those of a long backlog would take the
+// CPU time that drains it.
+const minCheckSpacing = 20 * time.Microsecond
+
 // Read is one or more commands without effect. All their replies come from one node. The caller may change and restart a
 // Read, at the same Reader, from the call of HandleResult on.
 type Read struct {
@@ -113,7 +117,7 @@ func (r *Reader) advanceRead(read *Read, now instant) {
 			read.checkAt, read.triedNodes = read.retryAt, read.triedNodes[:0]
 			break
 		}
-		target = r.avoidExhaustedPool(read, target)
+		target = r.avoidExhaustedPool(read, r.avoidSlowCopy(read, target))
 		r.sendAttempt(read, target, now, 0)
 		read.checkAt = now + r.getHedgeDelay(read, target)
 	}
@@ -169,7 +173,7 @@ func (r *Reader) hedgeRead(read *Read, now instant) time.Duration {
 			return delay
 		}
 	}
-	return min(max(age, delay), r.router.options.FallbackDelay/2)
+	return max(min(max(age, delay), r.router.options.FallbackDelay/2), time.Duration(len(r.reads))*minCheckSpacing)
 }
 
 func (r *Reader) sendAttempt(read *Read, target *Node, now, refundUntil instant) {
