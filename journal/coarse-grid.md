@@ -33,3 +33,5 @@ the writes of hot keys up to an even step. Batches still leave at every step. A 
 
 The cost is as the model says. The gain is 0.15 ms where the model gives 0.5 for this load, which is unexplained, and it is within the variation between rounds. In the simulator the commit removed a third of the waits.
 At 4,000 and 8,000 writes a second the CPUs were too busy for a result: both versions had a p99 of 2.4 to 10 ms. It has not run at 30,000 writes a second, or through faults.
+
+[The hot grid](hot-grid.md) later replaced this design.

@@ -38,3 +38,43 @@ The price is that the leader takes its own W for everyone's.
 - **Holding a hot write at the leader** until its step would let other keys overtake it. But the time in the queue adds to a write's stall in a fault, and the writes of one origin must stay in order anyway.
 - **Skipping the wait if the value is unchanged** gains nothing on any of the workloads, and the version of a key changes too.
 - **A witness that is only the voters' median clock** would be narrower. A node with a wrong source and one with an asymmetric path could then disagree, which today's intervals exclude.
+
+## Runs
+
+The load above with TLS, on a virtual machine with 32 cores. A build with a switch changed the longest stride in one running cluster, in rotating order, for 6 s each. Each cell has three clusters; times are in ms.
+In the runs marked with an asterisk the whole machine stalled, and the generator was 3 to 54 ms late.
+
+| Longest stride | Check p99 | p99 of unwritten cards | Waiting reads a second | Write p50 |
+|---|---|---|---|---|
+| 1 | 2.18, 62*, 2.15 | 0.98, 54*, 0.78 | 304, 488*, 331 | 415, 470*, 412 |
+| **3** | 1.31, 1.83, 1.44 | 0.55, 0.83, 0.53 | 144, 198, 141 | 442, 433, 457 |
+| 4 | 760*, 1.61, 20* | 741*, 1.01, 6.7* | 1,848*, 129, 384* | 456*, 453, 465* |
+
+An earlier series had separate clusters on a machine with steal, so only its counts are usable: 475, 354 and 370 waiting reads a second at stride 1, and 196, 168 and 174 at stride 3.
+The time that reads waited for late entries or releases fell from 25, 6 and 13 s to 9, 7 and 4 s, because two of a stride's three batches are early. Another 16 ms of lead for hot keys alone gave 7, 2 and 8 s, which is no clear gain.
+
+On world40 at 30,000 reads and 600 writes a second, the write p50 rose from 524-532 to 549-557 ms, and the p99 from 614-639 to 696-754. The last old value of a cold freeze stayed at 221 to 233 ms.
+The generator was too late in five of those six runs to compare the checks. In the simulator's world40, the hottest card's waiting checks fell from 4.1 to 1.4%.
+
+**Faults.** With every key forced to stride 3, the slowest writes of `TestFailoverTime` had a p90 of 1,043, 1,293 and 1,579 ms for faults of no, one and two voters, against 1,045, 1,265 and 1,534.
+A stalled write ends with the fault, not with its schedule. The slowest reads of `TestReadsThroughOneFault` took 12 and 96 ms, against 10 and 59.
+
+**A wrong first version** counted the reads of every recently written key. The polls for a single freeze then looked like the reads of a hot key, and `TestFreezeTime` failed: a read behind a cold freeze waited 540 ms instead of 450.
+A key now counts only once it has been read often for a second. In a range that really has a hot key, such a read does wait that much longer.
+
+## Related questions
+
+**Why W exceeds twice the bound.** At a bound of 1 ms, the median interval reached 1.30 ms into the past and 1.23 into the future. The emulator rounds each delay up to a whole millisecond, and the witness must allow for that jitter.
+With a timer of 20 µs it was 1.16 and 1.12, in one run each. So half of the excess is the emulator's, and the rest is scheduling delay and 200 ppm of the best exchange's age. Neither was changed.
+
+**Why writes became 30 ms slower after `b1d367f`.** A write of the leader's own client waits for an echo from another site, which rules out a pause (rule R5). A third of this load's writes are such.
+Without that check, one run had a p50 of 397 ms, against 422 and 443 with it, and 389 for `b1d367f`. The check stays.
+
+**Checks that wait for a cold freeze.** At the peak on 40 sites, 0.22% of the checks waited for up to the whole lead, behind 4,500 unscheduled freezes a second. A model of that load on the real `KeyActivity` gives
+2.5 to 4% in the first 5 s after a step from idle, 0.07 to 0.25% up to 20 s, and 0.035% after a minute. So the leaders were still learning. If one sample of a busy node made a key hot, the last figure would fall to a third,
+the middle one would not fall, and more real freezes would be slow. That was not built.
+
+## What stands in the way
+
+At stride 3, 1.1% of the checks still wait, and 0.4 to 0.6% of even the unwritten cards' checks take over 1.2 ms on that machine. Together they keep the p99 just above 1.2 ms. A fourth step would remove a fifth of the waits,
+for 20 ms more on the mean write. A clock bound of 0.5 ms would remove half of them at no cost.
