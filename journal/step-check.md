@@ -25,6 +25,7 @@ Below the limit, a dispute counts if the node has lost its bound, or if it adds 
 In two of some thousand further seeds, correct sources at opposite ends of their bounds were disputed, with the same result.
 The check now corrects the clocks that exceed their bounds once a supervisor reports them, and still requires the return.
 It also corrects a disputed node whose rate is outside the 200 ppm that its estimate assumes: in seed 966, 1,000 ppm put a correct source 3 ms beyond the voters' bounds. A node without a source then gets one (seed 191 of `TestSeedsWithColdKeys`).
+A second model reviewed that: the node's system time was exact, its rate was 1,000 ppm low, and the documented refusal only left the role with the standby. The manual now names the remedy.
 In two of 12,000 seeds even exact clocks stayed disputed, over paths whose directions differed by 25 and 36 ms.
 No node can tell that from a wrong source, so the refusal stays, and the check excepts a disputed site on such paths.
 
