@@ -14,6 +14,8 @@ type Feedback struct {
 	Congestion Congestion
 	// HasTransitQueue is set if the network may cause Congestion.
 	HasTransitQueue bool
+	// HasLateEntries is set while reads wait for the voters. It implies GeneralCongestion, and the steady usage is then no floor.
+	HasLateEntries bool
 	// Utilization is the mean of the voters or of all nodes.
 	Utilization float64
 	// AppendedCost is the total of the writes that this node has appended, of LeaderCount leaders.
@@ -134,6 +136,9 @@ func (c *rateController) getRate(class Class) float64 {
 }
 
 func (c *rateController) updateRates(now clock.Instant, feedback Feedback, hasQueue bool) {
+	if feedback.HasLateEntries {
+		feedback.Congestion = GeneralCongestion
+	}
 	c.followRanges(feedback.RangeShare)
 	if elapsed := now.Sub(c.roundStartedAt); elapsed >= feedback.Delay {
 		c.roundStartedAt = now
@@ -255,8 +260,11 @@ func (c *rateController) decreaseLimit(now clock.Instant, feedback Feedback) {
 	}
 	if episode.generalCount++; feedback.Congestion != GeneralCongestion {
 		episode.generalCount = 0
-	} else if episode.generalCount > transientRoundCount {
+	} else if episode.generalCount > transientRoundCount || feedback.HasLateEntries {
 		lostUsage := c.steadyUsage * getDecayWeight(feedback)
+		if feedback.HasLateEntries {
+			lostUsage = c.steadyUsage * (1 - decreaseFactor)
+		}
 		c.steadyUsage, episode.lostUsage = c.steadyUsage-lostUsage, episode.lostUsage+lostUsage
 	}
 	// A stall lowers the usage of a round far below the capacity.

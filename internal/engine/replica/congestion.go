@@ -31,6 +31,8 @@ type congestionState struct {
 	lastUnqueuedAt, nextLogAt                          clock.Instant
 	detector                                           policy.CongestionDetector
 	pacer                                              policy.MessagePacer
+	votedRanges, ledRanges                             lateEntryCounter
+	excusesNoStallUntil                                clock.Instant
 	// status is GeneralCongestion while most voters or most sites have a queue, whatever its cause.
 	status policy.Congestion
 }
@@ -43,8 +45,12 @@ func (e *Engine) RecordLoad(sample policy.LoadSample) {
 
 // hasStandingQueue reports whether this node has a queue that the stalls of its machine do not explain.
 func (e *Engine) hasStandingQueue() bool {
-	return e.congestionMonitor.isCongested && !e.slowNode.steal.ExplainsCongestion()
+	return e.congestionMonitor.isCongested && (!e.slowNode.steal.ExplainsCongestion() || !e.excusesStalls())
 }
+
+// excusesStalls is false for a while after writes have certainly queued between the voters. The jitter may then be a part of
+// that queue, as in a starved network stack.
+func (e *Engine) excusesStalls() bool { return e.clock.now >= e.congestionMonitor.excusesNoStallUntil }
 
 // getVoterJitter returns the upper median of the jitter to the other voters. A commit needs only half of them.
 func (e *Engine) getVoterJitter() time.Duration {
@@ -100,7 +106,8 @@ type loadSummary struct {
 	nodes                                       []policy.NodeLoad
 	demands                                     []policy.Cost
 	voterCount, bulkOriginCount, lateVoterCount int
-	backlogCount                                int // Holders whose feed waits for its window.
+	backlogCount                                int  // Holders whose feed waits for its window.
+	hasLaggingVoter                             bool // The entries between it and this node queue for long.
 	utilizationSum, voterUtilizationSum         float64
 }
 
@@ -122,6 +129,7 @@ func (e *Engine) summarizeLoad() (load loadSummary) {
 		load.nodes, load.utilizationSum = append(load.nodes, node), load.utilizationSum+node.Utilization
 		if node.IsVoter {
 			load.voterCount, load.voterUtilizationSum = load.voterCount+1, load.voterUtilizationSum+node.Utilization
+			load.hasLaggingVoter = load.hasLaggingVoter || max(node.TransitDelay, node.ReverseDelay) > e.timing.GetMaxRoundTrip()
 			if p != e.self && p.queueDelay > e.timing.GetRenewalInterval() {
 				load.lateVoterCount++
 			}
@@ -197,14 +205,25 @@ func (e *Engine) updateCongestion() {
 	} else if e.clock.now.Sub(e.congestionMonitor.lastUncongestedAt) > e.timing.GetMaxRoundTrip() || e.isOverloadRecent() {
 		e.congestionMonitor.lastOverloadAt = e.clock.now
 	}
+	e.congestionMonitor.votedRanges.finishTick(e.clock.now)
+	e.congestionMonitor.ledRanges.finishTick(e.clock.now)
+	hasLateEntries := e.hasLateEntries(&e.congestionMonitor.votedRanges) || e.hasLateEntries(&e.congestionMonitor.ledRanges)
+	if hasLateEntries || load.hasLaggingVoter {
+		e.congestionMonitor.excusesNoStallUntil = e.clock.now.Add(5 * e.timing.Period)
+	}
+	var jitter time.Duration
+	if e.excusesStalls() {
+		jitter = e.getVoterJitter()
+	}
 	previousMargin := e.getOverloadLeadMargin()
 	e.leadership.admission.UpdateRates(e.clock.now, policy.Feedback{
 		Congestion:      e.congestionMonitor.detector.DetectCongestion(e.clock.now, e.timing, load.nodes),
 		HasTransitQueue: e.congestionMonitor.detector.HasTransitQueue(), HasDelayedReads: e.options.HasDelayedReads,
 		Utilization: load.getMeanUtilization(), AppendedCost: e.congestionMonitor.appendedCost,
 		CommitDelay: e.leases.maxRoundTrip + 2*e.logWriter.GetLastWriteDuration(),
-		Jitter:      e.getVoterJitter(), RangeShare: float64(e.leadership.rangeCount) / float64(max(e.self.subscribedRangeCount, 1)),
-		LeaderCount: load.voterCount, HasBulkBacklog: load.bulkOriginCount > 0, Delay: e.grants.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),
+		Jitter:      jitter, RangeShare: float64(e.leadership.rangeCount) / float64(max(e.self.subscribedRangeCount, 1)),
+		HasLateEntries: hasLateEntries,
+		LeaderCount:    load.voterCount, HasBulkBacklog: load.bulkOriginCount > 0, Delay: e.grants.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),
 	})
 	e.congestionMonitor.originLimits = e.leadership.admission.GetOriginLimits(load.demands, cmp.Or(load.bulkOriginCount, min(len(load.nodes), maxStartingBulkOriginCount)))
 	if e.updateFlushInterval(); e.getOverloadLeadMargin() > previousMargin { // The queues grow further until the next tick.

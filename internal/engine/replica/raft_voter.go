@@ -264,6 +264,7 @@ func (v *voter) runTick() (isActive bool) {
 	if v.isRaftDirty {
 		v.processReady()
 	}
+	v.countLateEntries()
 	isActive = v.replica.state.ReleasedIndex < v.replica.state.Log.GetLastIndex()
 	if isActive && v.isExpiryNear() {
 		v.requestStep()

@@ -119,3 +119,27 @@ func TestVaryingPacketDelayLimitsNoWrite(t *testing.T) {
 		assert.Zero(t, writes.failureCount, "writes %v", writes)
 	})
 }
+
+// TestOverloadOfStarvedVotersDelaysFewReads doubles the writes beyond what the network stacks of most voters carry.
+func TestOverloadOfStarvedVotersDelaysFewReads(t *testing.T) {
+	t.Parallel()
+	const settlingTime, loadTime, maxStall = 5 * time.Second, 14 * time.Second, 300 * time.Millisecond
+	runOnTopology(t, "world8", func(s *simulation) {
+		for index, share := range []float64{0.64, 0.63, 0.1, 0.62, 0.05} {
+			n := s.nodes[index]
+			n.uplink.bytesPerSecond, n.downlink.bytesPerSecond = int(24e6*(1-share)), int(18e6*(1-share))
+			s.stealCPUTimeInBursts(n, share, maxStall, 2*settlingTime+loadTime)
+			s.stallPackets(n, share, maxStall, 2*settlingTime+loadTime)
+		}
+		writes, reads := startOpenLoad(s, s.nodes, 3000, 2048), startOpenLoad(s, s.nodes[s.voterSiteCount:], 400, 0)
+		s.runFor(settlingTime)
+		writes.rate *= 2
+		s.runFor(settlingTime)
+		measureLoads(s, loadTime, writes, reads)
+		slices.Sort(reads.latencies)
+		slowRead := reads.latencies[len(reads.latencies)*99/100]
+		t.Logf("writes %v, reads %v, read p99 %v", writes, reads, slowRead)
+		assert.Zero(t, reads.failureCount)
+		assert.Less(t, slowRead, 250*time.Millisecond)
+	})
+}
