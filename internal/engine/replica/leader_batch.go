@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/engine/policy"
 )
 
 // Scheduled proposals wait for the flush that opens their batch (see openBatch). Until then a leader does as little as
@@ -33,4 +36,13 @@ func (e *Engine) getCompressionStartTime() clock.Instant {
 		return e.clock.now
 	}
 	return e.scheduler.visibility.GetNextBatchTime().Add(-e.flushInterval * 5 / 4)
+}
+
+// GetMaxCallDelay returns the time for which the caller may collect calls while the engine is saturated.
+func (e *Engine) GetMaxCallDelay() time.Duration {
+	var lead time.Duration
+	for _, p := range e.peerList {
+		lead = max(lead, p.lead.GetEstimate())
+	}
+	return policy.GetMaxCallDelay(lead)
 }

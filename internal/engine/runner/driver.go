@@ -13,11 +13,8 @@ import (
 	"github.com/leasekv/leasekv/internal/engine/replica"
 )
 
-const (
-	// Above minBatchingUtilization, the batches of a shard are up to its utilization times maxBatchingDelay apart.
-	minBatchingUtilization = 0.15
-	maxBatchingDelay       = 4 * time.Millisecond
-)
+// Above minBatchingUtilization, the batches of a shard are up to its utilization times Engine.GetMaxCallDelay apart.
+const minBatchingUtilization = 0.15
 
 // Driver serializes the calls into one engine, and runs its timer. Calls into a busy engine are queued, and their
 // callers do not wait.
@@ -180,7 +177,7 @@ func (d *Driver) runQueuedCalls() {
 // otherwise send as many packets, and wake as often, as a whole node.
 func (d *Driver) waitForBatch() {
 	if utilization := d.utilization.utilization; !d.isOnlyShard && utilization > minBatchingUtilization {
-		time.Sleep(d.drainedAt + time.Duration(utilization*float64(maxBatchingDelay)) - getTime())
+		time.Sleep(d.drainedAt + time.Duration(utilization*float64(d.engine.GetMaxCallDelay())) - getTime())
 	}
 }
 
