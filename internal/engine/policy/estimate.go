@@ -53,10 +53,6 @@ func (r *RoundTrip) GetEstimate() time.Duration {
 const (
 	leadBucketCount = 8
 	leadBucketWidth = 200 * time.Millisecond
-	// A bucket spans at most leadsPerBucket leads. One of leadBucketWidth would have dozens of batches of a short lead,
-	// which would then follow a far rarer delay than a long one does.
-	leadsPerBucket     = 4
-	minLeadBucketWidth = 20 * time.Millisecond
 	// maxLeadStep is the most by which a sample exceeds the estimate, so that a stall raises that little.
 	maxLeadStep = 20 * time.Millisecond
 )
@@ -64,10 +60,10 @@ const (
 // Lead estimates the time from a leader's proposal until a later event of the entry. It is the second highest of the
 // maxima of the last buckets with proposals. Rarer delays are not its job: the voters postpone those entries.
 type Lead struct {
-	maxima      [leadBucketCount]time.Duration
-	bucketCount int
-	bucketEnd   int64 // Of the latest, in Unix nanoseconds.
-	estimate    time.Duration
+	maxima       [leadBucketCount]time.Duration
+	bucketCount  int
+	latestBucket int64
+	estimate     time.Duration
 }
 
 // AddSample records the delay of an entry that was proposed at the given Unix time in nanoseconds.
@@ -75,23 +71,17 @@ func (l *Lead) AddSample(proposedAt int64, delay time.Duration) {
 	if l.estimate != 0 {
 		delay = min(delay, l.estimate+maxLeadStep)
 	}
-	if proposedAt >= l.bucketEnd || proposedAt < l.bucketEnd-(8*leadBucketCount+1)*int64(leadBucketWidth) {
+	bucket := proposedAt / int64(leadBucketWidth)
+	if bucket > l.latestBucket || bucket < l.latestBucket-8*leadBucketCount {
 		if l.bucketCount++; l.bucketCount > leadBucketCount/2 {
 			sorted := l.maxima
 			slices.Sort(sorted[:])
 			l.estimate = sorted[leadBucketCount-2]
 		}
 		copy(l.maxima[1:], l.maxima[:])
-		l.maxima[0], l.bucketEnd = 0, l.findBucketEnd(proposedAt)
+		l.maxima[0], l.latestBucket = 0, bucket
 	}
 	l.maxima[0] = max(l.maxima[0], delay)
-}
-
-func (l *Lead) findBucketEnd(proposedAt int64) int64 {
-	if width := leadsPerBucket * l.estimate; width != 0 && width < leadBucketWidth {
-		return proposedAt + int64(max(width, minLeadBucketWidth))
-	}
-	return (proposedAt/int64(leadBucketWidth) + 1) * int64(leadBucketWidth)
 }
 
 // GetEstimate returns the delay, or zero if there are too few samples.

@@ -50,23 +50,6 @@ func TestLeadIgnoresOneStallAndFollowsLastingDelay(t *testing.T) {
 	}
 }
 
-func TestShortLeadIgnoresRareDelays(t *testing.T) {
-	// One entry in each 400 ms is late, which is rare among the batches of a short lead only.
-	for usual, expected := range map[time.Duration]time.Duration{8 * time.Millisecond: 8 * time.Millisecond, 60 * time.Millisecond: 70 * time.Millisecond} {
-		var lead Lead
-		for elapsed := time.Duration(0); elapsed < 10*time.Second; elapsed += 4 * time.Millisecond {
-			delay := usual
-			if elapsed >= 2*time.Second && elapsed%(400*time.Millisecond) == 0 {
-				delay += 10 * time.Millisecond
-			}
-			lead.AddSample(int64(time.Hour+elapsed), delay)
-		}
-		if actual := lead.GetEstimate(); actual != expected {
-			t.Errorf("the lead for a usual delay of %v is %v, expected %v", usual, actual, expected)
-		}
-	}
-}
-
 func TestRoundTripIsStableOnlyAfterConnectionSetup(t *testing.T) {
 	var roundTrip RoundTrip
 	// Requests that were queued during the handshake are answered together.
