@@ -123,6 +123,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [The tail of reads that wait for no write](read-tail.md)
 - [CPU cost of the engine](engine-cost.md)
 - [Several engines in a node](shards.md)
+- [A write at its leader and the other voters](voter-cost.md)
 - [Packed log entries, and what a write still costs](packed-log.md)
 - [Where the check and the write stand against their limits](speed-limits.md)
 - [The load generator](load-generator.md)
