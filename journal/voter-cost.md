@@ -55,6 +55,7 @@ These are single runs of the setup of `scripts/compare-writes.sh`, 4 s after 6 s
 | That, and the lead is the fourth highest of eight buckets of 50 ms | 81.8 | 64 | 5.8 | 12 | 1.2% |
 | The same with half the grid; with postponements 20 ms later | 77.0; 79.1 | 72; 64 | 5.4; 5.6 | 11; 11 | 1.4%; 1.2% |
 | That lead alone, with the later postponements | 48.6 | 68 | 9.9 | 19 | 0.3% |
+| The fourth highest of buckets of 200 ms, with the pause for all calls; only for clients' | 36.3; 66.8 | 66; 68 | 9.2; 5.8 | 21; 14 | 7.7%; 4.7% |
 | Two shards; eight that collect only clients' calls | 34.9; 46.7 | 62; 92 | 12.5; 4.5 | 27; 18 | 0.3%; 0.8% |
 
 So there are two waits: the shards' pause before each of an entry's four hops, and the lead's margin. The pause [pays with distance or a backlog](shards.md), and both lengthen the lead, so it is now a sixteenth of the lead.
@@ -77,7 +78,7 @@ In one cluster of both releases, a voter of `ef148fdb` took 142 µs against 132 
 clients 75, the emulator 74, decoding proposals 59, ticks 42, feeds 35 and views 33. The only new function of any size is `packLogs` with 55, from `b928b35b`, which shortens garbage collections.
 Proposing has since gained the key activity of `1cd37163` and the pause check of `f3076d83`.
 
-The 14% lower rate did not repeat as a fixed difference: the same build took 27,000 and 45,000, and 39,600 under steal beside 45,900 for `b1d367f`. One stall raises the lead for 1.6 s, and the first touch of memory causes such stalls in a virtual machine.
+The 14% lower rate did not repeat as a fixed difference: the same build took 27,000 and 45,000, and 39,600 under steal beside 45,900 for `b1d367f`. A stall that spans two buckets raises the lead for 1.6 s, and the first touch of memory causes such stalls in a virtual machine.
 
 ## Tried and rejected
 
@@ -86,8 +87,8 @@ The 14% lower rate did not repeat as a fixed difference: the same build took 27,
 | A Raft of our own on the range's log, in the commit "Run Raft directly on the range's log" | It allocated nothing, and matched the library after every input in 8,000 random runs. A voter took 142 µs against 149 and 148, and with card records 145 against 147 and 144. I had chosen it from the closed loop's 13%; at 40 sites the library is 2%, which does not pay for a second implementation of consensus |
 | Profile-guided optimization | 148 µs against 146 and 145, and the build takes three CPU minutes |
 | Huge pages for the Go heap, collapsed in the background | 121 µs against 126 and 127 in one run. The effect on reads was not measured |
-| A sole shard collects calls too, for up to 4 or 10 ms | 2 to 4% in six runs. It would delay the releases that reads wait for |
-| Not waking a poller before an inline call | No difference in two runs |
+| A sole shard collects calls too, for up to 4 or 10 ms | 0 to 6% less in eight runs. It would delay the releases that reads wait for |
+| Not waking a poller before an inline call | 137 and 124 µs against 134 and 132 |
 | Leaving writes of unread keys unscheduled between near sites | Not built. The first read of such a key would wait, for a whole lease during a fault |
 | Omitting a value that the same batch overwrites | Not built. The change stream needs every value |
 

@@ -9,7 +9,7 @@ const (
 )
 
 // GetMaxCallDelay returns the time for which a saturated shard may collect calls, given the longest lead that its node has
-// measured, or zero. Between near sites those waits would otherwise be a third of a write's latency. A backlog lengthens
+// measured, or zero. Between near sites those waits would otherwise be a fifth of a write's latency. A backlog lengthens
 // the lead, and so the batches.
 func GetMaxCallDelay(lead time.Duration) time.Duration {
 	if lead == 0 {
