@@ -146,7 +146,10 @@ func (a *Admission[Write]) UpdateRates(now clock.Instant, feedback Feedback) {
 // NeedsLeadMargin reports whether queues may form that the holders have not measured yet.
 func (a *Admission[Write]) NeedsLeadMargin(now clock.Instant) bool { return now < a.rates.marginEndsAt }
 
-// HasLoadConcentration reports whether a steep rise has given this leader most of the writes of all leaders.
+// HasLoadConcentration reports whether this leader has most of the writes of all leaders, because of a steep rise or of hot
+// ranges whose rate it limits. That limit keeps probing the capacity, and so causes queues after the rise too.
 func (a *Admission[Write]) HasLoadConcentration(now clock.Instant) bool {
-	return a.NeedsLeadMargin(now) && a.rates.usage[OrdinaryClass].getPeak() > a.rates.clusterUsage.getPeak()/2
+	usage, clusterUsage := a.rates.usage[OrdinaryClass].getPeak(), a.rates.clusterUsage.getPeak()
+	limitsHotRanges := a.rates.limit != 0 && usage > 2*a.rates.rangeShare*clusterUsage
+	return (a.NeedsLeadMargin(now) || limitsHotRanges) && usage > clusterUsage/2
 }
