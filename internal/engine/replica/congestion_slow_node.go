@@ -8,9 +8,6 @@ import (
 	"github.com/leasekv/leasekv/internal/engine/policy"
 )
 
-// minStealDifference, in percent of the CPU time, makes another voter a clearly better leader.
-const minStealDifference = 25
-
 // slowNodeState keeps a node that its machine pauses or starves from delaying the other sites.
 type slowNodeState struct {
 	pauses      policy.PauseMeter
@@ -18,7 +15,6 @@ type slowNodeState struct {
 	steal       policy.StealMeter
 	// saturatedUntil outlasts the queue that steal has caused, which the hand-over of the leaderships ends.
 	saturatedUntil, lastOtherVoterSlowAt clock.Instant
-	hadLateEntries                       bool // Of its own, since another voter has had much less steal.
 	// isSlowVoter is set while this node pauses repeatedly, and most voters do not.
 	isSlowVoter bool
 	// lastLateReleaseAt is when an entry of this leader last waited for longer than a holder's failure explains.
@@ -83,21 +79,16 @@ func (e *Engine) updateStealSaturation() {
 		return
 	}
 	var otherPercentSum, otherCount uint64
-	hasBetterVoter := false
 	for _, p := range e.peerList {
 		if s := p.voterStream; p != e.self && p.subscribedRangeCount > 0 && s != nil {
 			if !p.isLive || p.health >= impaired || s.isCongested && !s.load.steal.ExplainsCongestion() {
 				e.slowNode.lastOtherVoterSlowAt = e.clock.now
 			}
-			hasBetterVoter = hasBetterVoter || p.isLive && p.health < impaired && s.load.steal.Percent+minStealDifference < steal.Percent
 			otherPercentSum, otherCount = otherPercentSum+s.load.steal.Percent, otherCount+1
 		}
 	}
-	isOnlySaturated := steal.HasStandingQueue && steal.HasLongStalls(e.timing) && 2*otherPercentSum < otherCount*steal.Percent &&
-		e.clock.now.Sub(e.slowNode.lastOtherVoterSlowAt) > e.timing.Period
-	// The queue may also be in the machine's network stack. The leaderships do not return while the steal lasts.
-	isLateOrWasSlow := e.hasLateEntries(&e.congestionMonitor.ledRanges) || e.slowNode.hadLateEntries && e.clock.now < e.slowNode.saturatedUntil
-	if e.slowNode.hadLateEntries = hasBetterVoter && isLateOrWasSlow; isOnlySaturated || e.slowNode.hadLateEntries {
+	if steal.HasStandingQueue && steal.HasLongStalls(e.timing) && 2*otherPercentSum < otherCount*steal.Percent &&
+		e.clock.now.Sub(e.slowNode.lastOtherVoterSlowAt) > e.timing.Period {
 		e.slowNode.saturatedUntil = e.clock.now.Add(5 * e.timing.Period)
 	}
 }
