@@ -36,6 +36,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [Excluding a holder that cannot keep up](exclusion.md)
 - [Leases while most voters are saturated](saturated-voters.md)
 - [Admission on machines with steal](stolen-cpu.md)
+- [Stalls that the policy amplified](stall-amplification.md)
 - [Admission by transit delay](admission.md)
 - [Overload](overload.md)
 - [A write costs the same at any backlog](range-backlog.md)
