@@ -45,6 +45,26 @@ The commit "Reserve a CPU for the event loop" has it, and the next one removes i
 
 [The earlier wait that kept the processor](speed-limits.md#not-shown-to-be-at-a-limit) returned to the runtime's poller every millisecond, so it still had all of these causes.
 
+## Result
+
+A third idle machine, whose memory was touched first, ran the finished code. These builds also have the [steps that hot keys skip](../docs/policy.md#hot-keys) and the cheaper writes; "Before" has the old event loop and the old read from a tmpfs.
+Each build kept its site and CPUs in all runs. p99 in ms:
+
+| | Checks | Control | Cores |
+|---|---|---|---|
+| Before | 2.20, 2.02, 2.08 | 1.80, 1.64, 1.72 | 1.14, 1.04, 1.04 |
+| Without the privilege for a nice value | 1.51, 1.29, 1.71 | 0.81, 0.70, 0.95 | 1.05, 0.94, 1.02 |
+| **Nice -10** | 1.25, 1.40, 1.36 | 0.63, 0.55, 0.68 | 1.05, 1.01, 1.02 |
+| Nice -19 | 1.02, 0.99, 1.19 | 0.41, 0.46, 0.55 | 1.06, 1.03, 1.05 |
+| Clock bound of 100 µs, before | 2.51, 1.83 | 1.96, 1.60 | 1.16, 1.03 |
+| The same with nice -10 | 1.04, 0.75 | 0.62, 0.64 | 1.09, 0.98 |
+| That bound on 2 CPUs, before | 6.80, 3.89 | 5.84, 3.55 | 1.03, 0.94 |
+| The same with nice -10 | 4.80, 4.08 | 4.06, 3.76 | 1.03, 0.92 |
+| A Valkey replica, alone on the machine | 0.34, 0.29 | 0.42, 0.28 | 0.62, 0.68 |
+
+Nice -19 is faster in every run. It leaves an ordinary thread 1.4% of a CPU while the loop runs there, and was not tested on a machine that is short of CPU.
+**Two CPUs gain nothing at this load.** Presumably the other processor is busy at most decisions, so the loop parks.
+
 ## When the loop blocks
 
 A thread in a system call keeps its processor unless the monitor thread sees the same call twice, which short waits never allow. So a blocking loop could take a whole processor from a busy node.
@@ -59,6 +79,8 @@ One node on a shared machine, old and new in turn, in thousands a second. Rounds
 | The same in pipelines of 16 | 456, 465, 459 | 509, 482, 484 | 787, 999 | 929, 985 |
 | Saturating `SET`s beside 8,000 `GET`s a second | 14, 18, 16 | 17, 20, 17 | 45, 42, 38, 43 | 41, 37, 34, 42 |
 
+On the idle machine, the last row with 4 CPUs was 46, 44 and 46 before, and 47 and 43 after.
+
 At 750 reads a second, blocking changed the CPU time by +2 to -25% in noisy runs and gave no clear gain in latency, so the threshold is 1,000.
 
 ## Reads that miss the record cache
@@ -72,7 +94,7 @@ The scheduler and the monitor thread remain 35% of such a read. Resuming it on t
 
 ## What remains
 
-A temporary log of the loop's states attributed each control read over 0.45 ms. In percent of all, with the nice value and without it:
+A temporary log of the loop's states attributed each control read over 0.45 ms. In percent of all, with a nice value of -15 and without one:
 
 | The loop was | Slice only | With nice | Why |
 |---|---|---|---|
