@@ -205,8 +205,8 @@ func (e *Engine) updateCongestion() {
 	} else if e.clock.now.Sub(e.congestionMonitor.lastUncongestedAt) > e.timing.GetMaxRoundTrip() || e.isOverloadRecent() {
 		e.congestionMonitor.lastOverloadAt = e.clock.now
 	}
-	e.congestionMonitor.votedRanges.finishTick(e.clock.now)
-	e.congestionMonitor.ledRanges.finishTick(e.clock.now)
+	e.congestionMonitor.votedRanges.finishTick(e.clock.now, e.self.subscribedRangeCount)
+	e.congestionMonitor.ledRanges.finishTick(e.clock.now, e.leadership.rangeCount)
 	hasLateEntries := e.hasLateEntries(&e.congestionMonitor.votedRanges) || e.hasLateEntries(&e.congestionMonitor.ledRanges)
 	if hasLateEntries || load.hasLaggingVoter {
 		e.congestionMonitor.excusesNoStallUntil = e.clock.now.Add(5 * e.timing.Period)

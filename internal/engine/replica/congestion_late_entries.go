@@ -12,24 +12,18 @@ import (
 // maxInspectedEntryCount bounds the search for a range's first scheduled entry.
 const maxInspectedEntryCount = 32
 
-// lateEntryCounter counts the ranges with a scheduled entry that is not visible, in one tick.
+// lateEntryCounter counts the ranges with a late entry, in one tick.
 type lateEntryCounter struct {
-	rangeCount, lateCount int
-	lastTimelyAt          clock.Instant
+	lateCount    int
+	lastTimelyAt clock.Instant
 }
 
-func (c *lateEntryCounter) addRange(isLate bool) {
-	if c.rangeCount++; isLate {
-		c.lateCount++
-	}
-}
-
-// finishTick requires a third of the ranges, so that one blocked range slows no other.
-func (c *lateEntryCounter) finishTick(now clock.Instant) {
-	if 3*c.lateCount <= c.rangeCount {
+// finishTick requires a third of rangeCount, which includes the idle ranges: refused writes leave all but the late ones idle.
+func (c *lateEntryCounter) finishTick(now clock.Instant, rangeCount int) {
+	if 3*c.lateCount <= rangeCount {
 		c.lastTimelyAt = now
 	}
-	c.rangeCount, c.lateCount = 0, 0
+	c.lateCount = 0
 }
 
 // hasLateEntries ignores the delays that end within the time of a failover.
@@ -37,20 +31,29 @@ func (e *Engine) hasLateEntries(c *lateEntryCounter) bool {
 	return e.clock.now.Sub(c.lastTimelyAt) > e.timing.GetMaxRoundTrip()
 }
 
-// countLateEntries is called at each tick of a range.
+// countLateEntries is called at each tick of a range. It omits a range that has no majority or has been stuck for long, because
+// fewer writes to the other ranges would not help it.
 func (v *voter) countLateEntries() {
 	r, e := v.replica, v.replica.engine
-	if !r.state.IsLoaded || !e.clock.wall.IsBounded() {
+	if lateness := v.getLateness(); lateness <= e.timing.GetMaxRoundTrip() || lateness > 3*e.timing.Period || !r.hasLiveMajority() {
 		return
+	}
+	if e.congestionMonitor.votedRanges.lateCount++; v.leader != nil {
+		e.congestionMonitor.ledRanges.lateCount++
+	}
+}
+
+// getLateness returns the time since the first scheduled entry that is not visible was due, or zero if that is unknown.
+func (v *voter) getLateness() time.Duration {
+	r, wall := v.replica, v.replica.engine.clock.wall
+	if !r.state.IsLoaded || !wall.IsBounded() {
+		return 0
 	}
 	firstIndex := max(r.state.Visible.Index, v.log.Base.Index) + 1
 	for index := firstIndex; index <= min(v.log.GetLastIndex(), firstIndex+maxInspectedEntryCount); index++ {
 		if visibleAt := v.log.GetEntry(index).VisibleAt; visibleAt != 0 {
-			isLate := time.Duration(e.clock.wall.Earliest-visibleAt) > e.timing.GetMaxRoundTrip()
-			if e.congestionMonitor.votedRanges.addRange(isLate); v.leader != nil {
-				e.congestionMonitor.ledRanges.addRange(isLate)
-			}
-			return
+			return time.Duration(wall.Earliest - visibleAt)
 		}
 	}
+	return 0
 }
