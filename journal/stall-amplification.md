@@ -53,6 +53,7 @@ The simulator shows it with links whose bandwidth shrinks with the steal, and 6,
 | The voter then also reports its congestion | 771, 1,066 | 15, 4 | 489, 281 | 0, 1 |
 | A transit delay of 500 ms between voters has those two effects too (kept) | 567, 469 | 28, 2 | 283, 238 | 0, 0 |
 
+A late leader at first refused writes after 500 ms, which failed 2 to 11 writes in three of 1,200 episodes of several faults. It now waits 1.5 s; the table predates that.
 The heavy scenario still fails no write. The kept variant has not run on real processes.
 
 ## What failed

@@ -26,7 +26,12 @@ func (c *lateEntryCounter) finishTick(now clock.Instant, rangeCount int) {
 	c.lateCount = 0
 }
 
-// hasLateEntries ignores the delays that end within the time of a failover.
+// isLeaderLate reports whether this leader's entries have been late for longer than any faults of a minority explain. Those must fail no write.
+func (e *Engine) isLeaderLate() bool {
+	return e.clock.now.Sub(e.congestionMonitor.ledRanges.lastTimelyAt) > e.timing.Period*3/4
+}
+
+// hasLateEntries ignores the delays that end within the time of one failover.
 func (e *Engine) hasLateEntries(c *lateEntryCounter) bool {
 	return e.clock.now.Sub(c.lastTimelyAt) > e.timing.GetMaxRoundTrip()
 }

@@ -40,7 +40,7 @@ func (v *voter) reserveCapacity(p *proposal) bool {
 	if p.isUrgent || v.isDelayedByElection(p) {
 		return true
 	}
-	isFull := e.isSheddingWrites() || !p.IsResent && (e.isWriteMemoryFull(p) || e.isEngineTooBusy(p) || e.hasLateEntries(&e.congestionMonitor.ledRanges) || len(v.proposals) >= maxAdmittedCount) ||
+	isFull := e.isSheddingWrites() || !p.IsResent && (e.isWriteMemoryFull(p) || e.isEngineTooBusy(p) || e.isLeaderLate() || len(v.proposals) >= maxAdmittedCount) ||
 		!e.leadership.admission.HasCapacityForSize(e.clock.now, len(p.Payload))
 	return !e.options.PolicyOverride.ApplyToChoice(isFull)
 }
