@@ -45,6 +45,7 @@ These were tried on later builds:
 
 ## Possible outages and delays
 
+- By reading, a restarted node holds its writes while its majority needs [another voter that has missed the first settings](bugs/voter-without-settings-holds-writes.md).
 - A site that reaches only one voter gets `CLUSTERDOWN` for about 7 s after a voter's restart (reproduced, as at ef148fdb).
 - The `recover` of ef148fdb leaves a partly upgraded cluster down. `recover --destroyed` refuses if no voter is left and the operator's clock is over 5 s wrong.
 - A `WATCH` of the Go client that was never sent to a paused node fails only after 6 s. One of 14 overloaded bulk loads got a single `TRYAGAIN`.

@@ -36,7 +36,7 @@ func (e *Engine) isConfigurationConfirmed() bool {
 // lost a change with their disk, and a peer relays only such a time.
 func (e *Engine) confirmConfiguration(majorityAnsweredAt clock.Instant) {
 	state := &e.confirmation.configuration
-	if !state.isConfirmed.Load() && max(majorityAnsweredAt, e.confirmation.tracker.GetRelayedAt()) >= max(e.startedAt, 1) {
+	if !state.isConfirmed.Load() && (max(majorityAnsweredAt, e.confirmation.tracker.GetRelayedAt()) >= max(e.startedAt, 1) || e.completesMajorityItself()) {
 		state.isConfirmed.Store(!slices.ContainsFunc(e.peerList, func(p *peer) bool { return p.isLive && e.hasNewerConfiguration(p) }))
 	}
 	held := state.heldReads
@@ -48,6 +48,18 @@ func (e *Engine) confirmConfiguration(majorityAnsweredAt clock.Instant) {
 			op.route()
 		}
 	}
+}
+
+// completesMajorityItself covers a voter that has missed the cluster's first settings. It cannot tell that from a loss of their
+// file, so they stay unverified while another voter is down. But its log is intact, so it has lost no configuration with a disk.
+func (e *Engine) completesMajorityItself() bool {
+	if !e.confirmation.verification.hasStartedIntact || e.options.Settings != nil && e.options.Settings.Timestamp != 0 {
+		return false
+	}
+	hasAnswered := func(p *peer) bool {
+		return p == e.self || p != nil && p.holderStream != nil && p.holderStream.settingsReplies.GetVerifiedAt() >= max(e.startedAt, 1)
+	}
+	return slices.ContainsFunc(e.replicaList, func(r *replica) bool { return r.isVoting() && e.isQuorum(r.getVoters(), hasAnswered) })
 }
 
 func (e *Engine) hasNewerConfiguration(p *peer) bool {

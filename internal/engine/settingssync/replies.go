@@ -36,6 +36,9 @@ type Replies struct {
 // GetConfirmedAt returns the latest time at which the voter had no newer settings, or zero.
 func (r *Replies) GetConfirmedAt() clock.Instant { return r.confirmedAt }
 
+// GetVerifiedAt is GetConfirmedAt for the replies with verified settings.
+func (r *Replies) GetVerifiedAt() clock.Instant { return r.verifiedAt }
+
 // FindMajorityConfirmation returns when a majority of voters last confirmed the settings, and whether a majority can do so
 // again. getReplies returns nil for a voter without a stream.
 func FindMajorityConfirmation(voters []topology.NodeID, now clock.Instant, getReplies func(topology.NodeID) (_ *Replies, hasFailed bool)) (confirmedAt clock.Instant, isReachable bool) {

@@ -32,6 +32,17 @@ func (s *simulation) startRegionalCommands(id topology.NodeID) {
 }
 
 var keyspaceConfirmationScenarios = []scenario{
+	{"needed-voter-missed-the-first-settings", 5, 0, func(chosen *settings) { chosen.startsAtVersion8 = true }, func(s *simulation) {
+		s.crashNode(s.getNode(3))
+		s.finishUpgrade(s.getNode(1))
+		s.runFor(s.leasePeriod)
+		s.retireNode(1)
+		s.retireNode(5)
+		s.runFor(s.leasePeriod)
+		s.startNode(s.getNode(3))
+		s.waitUntilServing()
+		s.waitForCommands()
+	}},
 	{"emptied-node-lacks-a-keyspace", 3, 3, useLaterKeyspace, func(s *simulation) {
 		initial := s.cluster
 		s.createKeyspace()
