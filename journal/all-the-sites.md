@@ -28,7 +28,7 @@ and that the fault script could not end a partition.
 
 ## The run
 
-It held the machines for 25 minutes. [docs/benchmarks.md](../docs/benchmarks.md#the-peak) has the figures, and [faults-at-all-sites.md](faults-at-all-sites.md) the causes of the misses during faults.
+It held the machines for 25 minutes. [superseded-figures.md](superseded-figures.md#the-peak-with-two-copies-at-7f1ea951) has the figures, and [faults-at-all-sites.md](faults-at-all-sites.md) the causes of the misses during faults.
 `memory_limit` was 8 GiB, which gives two shards. The preload of 10.35 million keys took 146 s, as paced ordinary writes. No history had a violation, in 207 million checks and 16 million writes.
 
 | Miss | Measured cause |

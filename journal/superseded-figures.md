@@ -30,6 +30,38 @@ one of them without a failed request, and [the causes of the misses](admission.m
 
 Each site had one copy, so a slow machine set its site's tail. Percentiles of intervals are up to 12.5% too high.
 
+## The peak with two copies, at 7f1ea951
+
+world40 with two copies at each site, on 110 virtual machines of 8 cores: eight at each voter site and two at each other site. Each ran a node, and a generator with the Go client.
+10 million JSON card records, TLS, chrony, default settings with `memory_limit = "8GiB"`, and the kernel settings of [network.md](../docs/network.md). Each row is one run at commit 7f1ea951.
+[bench.md](../docs/bench.md#separate-machines) has the scripts; use `HOSTS_PER_VOTER_SITE=8` and `--keys 10350000 --values cards`.
+
+**The run missed the check limit, and requests failed at the peak.** The hosts were shared and busy: machines lost up to 68% of their CPU time to steal. The *control*, an `ECHO` on the path of the checks,
+was over 2 ms at every site in every run. The *limit* is then the control's p99 plus 3 ms. [The journal](all-the-sites.md) has every site, and separates the store's faults from the machines'.
+
+| Reads and writes a second | Failed checks | Failed writes | Check p99 (control p99): best site; median; worst | Sites within the limit | Write p50 | Cores of all nodes |
+|---|---|---|---|---|---|---|
+| The peak: 3 million and 60,000, for 50 s | **4.0%** | **0.57%** | **21** (16); **4,260** (3,950); **over 1% failed** | **6** of 40 | 1,065 | **283**; the goal is 220 |
+| A tenth of it, for 30 s | 0 | 0 | 3.0 (2.7); 30 (28); **328** (131) | **28** | 647 | 134 |
+| 300,000 and 120,000, for 30 s | **0.22%** | **21%** | **332** (10); **553** (116); **over 1% failed** | **0** | 3,047 | 312 |
+| 1,000 nodes on the same machines with a million keys: a tenth of the peak, for 30 s | 0 | 0 | 4.5 (3.8); 32 (30); **1,917** (1,589) | **17** | 713 | 264 |
+
+At the peak, 99% of the failed checks were at the 19 sites whose generators sent over a second late. Afterwards all 10 million keys were read back right.
+
+Faults were injected at a third of the peak. The goal is that no request fails at the other sites, and that no write there takes over 1.2 s, or 1.5 s if a voter fails.
+Even the first row misses it. [The causes](faults-at-all-sites.md) include two faults of the Go client, which were fixed after this run, and two [known issues](../docs/known-issues.md).
+
+| Fault | At the other sites: failed checks; failed writes; slowest write | Failed checks at the site itself |
+|---|---|---|
+| None, 28 s | **9; 0; 6,891** | |
+| One copy of a non-voter site paused for 8 s | **3,961; 32; 5,302** | **3,976** |
+| Power loss of a voter's machine, for 10 s | **40,765; 306; 5,290** | 0 |
+| One site stopped 30% of the time, and one 400 ms farther, for 15 s each | **5,302; 24; 8,291** | **55,876** |
+| A voter site cut off for 10 s | **9,325; 9,057; 10,088** | 48,305 |
+
+Through a pause, a power loss, a distant site and a partition at the full peak, 7% of the checks and of the writes failed. With 1,000 nodes, all were ready 21 s after their start,
+`leasekv status` took 0.7 s, and `node remove` 36 s.
+
 ## Forty sites on one machine
 
 All nodes and the generator share a 32-core AMD EPYC virtual machine, at 30,000 reads and 600 writes a second. Three runs;

@@ -134,3 +134,148 @@ The slowest write elsewhere took 2.2, 2.0, 4.1 and 1.8 s, and the slowest check 
 | seattle | 1.14 | 16.9 | 12.5 | 4.61 | 0 | 0 | 13 |
 | sydney | 0.85 | 11.8 | 9.34 | 3.17 | 0 | 1 | 7 |
 | lagos | 0.86 | 8.83 | 6.66 | 2.27 | 0 | 0 | 5 |
+
+## What was changed
+
+The machines were busy, so each got less to do, and the amplifiers were removed where the time allowed. Each entry has the gain of each change alone, and what was rejected:
+[the reads' tail](read-tail.md), [the hot grid](hot-grid.md), [an applied write](applied-write.md), [a write at a voter](voter-cost.md), [messages](message-cost.md), [the client and the generator](client-cost.md) and [stalls](stall-amplification.md).
+
+A second run, at 070c4504 with about two thirds of the changes, had other machines. With a warm cache the nodes took 244 cores, and the median site had a check p99 of 32 ms. Eight sites failed over 1% of their checks; seven of them had a machine with over 50% of steal.
+
+| It also showed | Result |
+|---|---|
+| At twice the writes, 7% of the checks failed, against 0.006% before. Admission now excused stalls even while writes queued between starved voters | Fixed before the last run |
+| The generator on two CPUs of its own, and the node on the other six | The node's waiting threads fell from 1.9 to 1.0, and the generator's rose from 1.7 to 3.0. The median site's p99 was 60 ms. Not used again |
+| 9,947 violations in the histories of two generators | A mistake of the procedure. They read their keys back until second 112, and the next run began to write at second 68. Without their reads after that second, the merged sample has no violation. Their own histories were not saved, but each kept message names a value of another run |
+
+## After: commit 51dd3661
+
+Of 132 machines, the 110 with the least steal in a test of 12 s were kept. That helped little: the test found at most 5% on them, and the runs up to 66%.
+`ef148fdb` loaded the keys. The two releases then took turns on the same data directories, each with its own generator. All nodes were restarted before each turn, so the record caches had only the warm-up of 15 s to fill.
+A turn measured 25 s. The last followed `upgrade finish`, and measured 40 s.
+
+| In the order of the runs | `ef148fdb` | New | `ef148fdb` | New | `ef148fdb` | New |
+|---|---|---|---|---|---|---|
+| Failed checks, in percent | 8.1 | 4.6 | 5.5 | 2.4 | 10.9 | 2.9 |
+| Sites with a failed check | 15 | 8 | 13 | 7 | 23 | 10 |
+| Failed writes, in percent | 1.0 | 0.60 | 0.96 | 0.52 | 2.2 | 0.91 |
+| Check p50 at the median site, in ms | 5.8 | 1.1 | 2.2 | 1.3 | 37 | 1.8 |
+| Check p99 there | 2,081 | 31 | 60 | 44 | 5,243 | 332 |
+| Control p99 there | 1,409 | 21 | 35 | 28 | 3,899 | 217 |
+| Check p99 at the best site | 6.9 | 4.1 | 7.2 | 4.7 | 8.4 | 16 |
+| Sites within the check limit | 8 | 7 | 6 | 11 | 3 | 0 |
+| Write p50, in ms | 1,245 | 950 | 1,065 | 926 | 1,524 | 1,114 |
+| Cores of all nodes | 299 | 269 | 291 | 259 | 290 | 272 |
+| Cores stolen at the median non-voter | 0.68 | 0.87 | 0.87 | 0.90 | 1.51 | 0.90 |
+
+No history had a violation, and all keys were read back right at the end. This is the table of the last turn, which was the worst of the three:
+
+| Time in ms | Count | Failed | p50 at the median site; 90%; last | p99 at the median site; 90%; last |
+|---|---|---|---|---|
+| Check | 40167389 | 1177232 | 1.82; 124; 4096 | 332; failed; failed |
+| Control | 4024051 | 96592 | 1.41; 98.3; 3473 | 217; failed; failed |
+| Generator's lateness | 42394732 | 0 | 0.22; 0.66; 6.59 | 9.47; 365; 1655 |
+| Write | 2413501 | 21905 | 1098; 1409; 1851 | 3736; failed; failed |
+| Freeze until its reply, all sites | 440 | 1 | 950 | 2687 |
+| Freeze until the last old value, all sites | 40 | 33 | failed | failed |
+
+| Median machine; 90%; highest | 70 non-voters | 40 voters |
+|---|---|---|
+| Cores of the node | 2.73; 3.20; 3.65 | 2.00; 2.35; 2.73 |
+| ... computing | 1.93; 2.36; 2.72 | 1.39; 1.72; 2.05 |
+| ... sending and receiving | 0.43; 0.52; 0.55 | 0.34; 0.43; 0.50 |
+| ... in calls on files | 0.26; 0.33; 0.41 | 0.10; 0.12; 0.16 |
+| ... in Go's scheduler | 0.10; 0.15; 0.17 | 0.13; 0.15; 0.23 |
+| Cores of the generator | 1.16; 1.27; 1.36 | 0.49; 0.58; 0.65 |
+| Cores of everything else | 0.65; 0.87; 1.44 | 0.76; 1.16; 1.28 |
+| Cores stolen | 0.90; 3.30; 4.98 | 0.90; 3.84; 4.92 |
+| Cores idle | 2.09; 3.04; 3.70 | 3.19; 4.51; 4.93 |
+| Threads of the node that wait for a CPU | 2.74; 4.42; 5.46 | 1.09; 3.00; 3.52 |
+| Threads of the generator that wait for a CPU | 2.07; 2.84; 3.06 | 0.57; 1.74; 2.19 |
+| Share of the time that a disk is busy | 0.22; 0.36; 0.45 | 0.22; 0.52; 0.62 |
+| Percent of the reads that wait in the node | 2.15; 12.1; 96.7 | 1.61; 4.32; 23.6 |
+| Mean read: ms for the clock | 0.48; 2.26; 7.34 | 0.47; 0.87; 2.84 |
+| ... for a write | 0.95; 4.46; 19.8 | 0.05; 2.34; 6.40 |
+| ... for another node | 0.03; 71.6; 1039 | 0.01; 0.55; 98.3 |
+| ... for the engine or the store | 0.08; 40.0; 105 | 0.00; 0.50; 36.8 |
+| Mean write: ms until it is sent | 14.6; 175; 440 | 5.97; 44.8; 135 |
+| ... until it is committed | 606; 716; 1169 | 370; 523; 1092 |
+| ... for the clock | 305; 335; 351 | 476; 565; 574 |
+| ... for the slowest holder | 36.1; 71.1; 137 | 57.2; 130; 200 |
+
+All nodes used 272 cores.
+
+**Against the limits.** The median site's check took 23 times its limit, the write 3.7 times, and the nodes 4.3 times the cores. No target of the peak is met.
+
+**Up to the 90%,** an edge machine still computed on 4.5 cores and lost 0.9, with five threads waiting for a CPU. Generators now catch up: the latest was 1.7 s late, instead of 22 s.
+
+**The last ones** were six sites with a machine that lost 43 to 63% of its CPU time. Such a machine has about 3.5 cores left for a node, a generator and a tunnel that need 4.5. The generator shares the machine, so hedging cannot help.
+Writes failed at every site in this turn, at the generators of the nodes that hold the ranges of one group of voters. Two of those voters had 55% of steal and a third 33%.
+
+**Twice the writes,** with a tenth of the reads, for 20 s: 115,100 a second succeeded, 4.0% failed, and so did 0.03% of the checks. The nodes used 257 cores. Most failures were again at the generators of one group of voters, two of which had 51 and 60% of steal.
+
+**Faults,** at a third of the peak, each with the 15 s after it. No check failed at another site. The times miss their goals, but no interval without a fault was compared, and machines had up to 66% of steal throughout.
+
+| Fault | Elsewhere: failed writes; slowest write; slowest check, in ms | At the site: failed checks; failed writes |
+|---|---|---|
+| One machine of Lagos paused for 8 s, with its generator | 0; 3,398; 815 | 33; 104 |
+| Power loss of a voter's machine, for 8 s | 81, all of one generator; 3,887; 2,391 | 0; 0. That generator's result was lost |
+| Both nodes of Tokyo stopped 30% of the time, for 12 s | 0; 1,871; 847 | 0; 0 |
+| London cut off for 10 s | 0; 2,908; 1,807 | 0; 138 |
+
+Another 384 writes failed outside these intervals, all but three at Lagos and London. The emulator does not cut client connections, so London's clients could read at other sites. A site that is 400 ms farther was not tried again.
+
+## What stands in the way
+
+| Target | Obstacle | Measurement |
+|---|---|---|
+| No failed request; a check p99 of 5 ms at every site | Machines that lose over 40% of their CPU time cannot carry their share. At the others the control is as slow as the check, because threads wait for a CPU although two cores are idle | The tables above. In the best turn, the best site had 4.1 ms. An idle machine gives [1.3 to 1.4 ms](read-tail.md) |
+| 180 cores | An edge node takes 2.5 to 2.7 cores here, where its costs on an idle machine add up to about 1.5, and no part of the profile is large | In the second run an edge node had 13% in decompression, 11% in sending replies, 9% in lease messages and 8% in the store's writes |
+| The same | Healthy edge nodes still get many entries twice. The cause is not traced | 175,000 to 901,000 of 2.4 million at three nodes of the last turn |
+| Twice the writes | A group with two starved voters of five limits its ranges, and nothing moves their load to the other groups | The failures by generator, above |
+| A write within twice its limit | The lead follows the slowest holders, up to its cap | 780 to 990 ms at the leaders |
+
+### Every site, in the last turn
+
+| Site | Check p50 | p99 | Control p99 | Lateness p99 | Failed checks | Failed writes | Highest steal in percent |
+|---|---|---|---|---|---|---|---|
+| cairo | 1982 | failed | failed | 266 | 171568 | 1416 | 44 |
+| tokyo | 3.55 | failed | failed | 229 | 34025 | 1307 | 48 |
+| osaka | 434 | failed | failed | 827 | 63134 | 1737 | 43 |
+| mumbai | 4096 | failed | failed | 442 | 398138 | 3608 | 56 |
+| delhi | 1245 | failed | failed | 901 | 143808 | 5339 | 45 |
+| sydney | 8.45 | failed | failed | 1655 | 359036 | 4936 | 63 |
+| chicago | 100 | 4194 | 4096 | 344 | 3167 | 64 | 8 |
+| stockholm | 124 | 4063 | 3998 | 82.9 | 1232 | 158 | 27 |
+| auckland | 26.9 | 3998 | 4030 | 24.3 | 1712 | 130 | 21 |
+| seoul | 4.86 | 3441 | 3080 | 112 | 1412 | 86 | 34 |
+| dubai | 9.86 | 2163 | 2048 | 36.9 | 0 | 117 | 26 |
+| lagos | 5.06 | 1901 | 1835 | 365 | 0 | 104 | 18 |
+| toronto | 11.1 | 1573 | 1556 | 46.1 | 0 | 198 | 48 |
+| ashburn | 0.56 | 1294 | 1163 | 14.5 | 0 | 393 | 56 |
+| jakarta | 4.93 | 1212 | 1114 | 28.4 | 0 | 78 | 24 |
+| johannesburg | 13.6 | 958 | 770 | 73.7 | 0 | 68 | 41 |
+| san-jose | 1.78 | 836 | 647 | 17.9 | 0 | 85 | 55 |
+| perth | 1.82 | 508 | 410 | 8.13 | 0 | 89 | 17 |
+| frankfurt | 1.06 | 389 | 344 | 9.47 | 0 | 81 | 12 |
+| bangkok | 2.98 | 360 | 225 | 6.91 | 0 | 146 | 17 |
+| hong-kong | 2.18 | 332 | 186 | 9.09 | 0 | 118 | 22 |
+| buenos-aires | 1.09 | 315 | 217 | 2.50 | 0 | 59 | 7 |
+| new-york | 1.20 | 197 | 139 | 14.3 | 0 | 73 | 17 |
+| seattle | 1.31 | 195 | 174 | 3.42 | 0 | 99 | 10 |
+| dallas | 1.87 | 186 | 98.3 | 9.98 | 0 | 85 | 16 |
+| singapore | 2.02 | 174 | 79.9 | 14.3 | 0 | 119 | 62 |
+| dublin | 1.63 | 139 | 102 | 5.76 | 0 | 94 | 18 |
+| miami | 1.18 | 122 | 87.0 | 6.72 | 0 | 84 | 17 |
+| mexico-city | 1.15 | 92.2 | 25.3 | 3.10 | 0 | 77 | 8 |
+| amsterdam | 1.14 | 77.8 | 35.3 | 3.84 | 0 | 73 | 15 |
+| melbourne | 1.15 | 70.7 | 40.4 | 3.55 | 0 | 126 | 14 |
+| bogota | 2.66 | 65.0 | 28.7 | 8.83 | 0 | 66 | 26 |
+| warsaw | 0.83 | 57.3 | 33.3 | 2.82 | 0 | 75 | 6 |
+| santiago | 1.63 | 49.7 | 15.2 | 4.00 | 0 | 73 | 12 |
+| madrid | 1.01 | 37.9 | 18.4 | 5.38 | 0 | 95 | 13 |
+| london | 0.79 | 35.3 | 18.9 | 6.53 | 0 | 103 | 41 |
+| milan | 0.69 | 31.0 | 17.4 | 1.79 | 0 | 100 | 7 |
+| paris | 0.62 | 29.2 | 8.19 | 1.79 | 0 | 74 | 4 |
+| nairobi | 0.90 | 22.3 | 10.2 | 3.07 | 0 | 82 | 11 |
+| sao-paulo | 0.50 | 16.1 | 8.96 | 3.14 | 0 | 90 | 21 |
