@@ -9,6 +9,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [Scheduled visibility](scheduled-visibility.md)
 - [The visibility grid and the check p99](visibility-grid.md)
 - [A coarse grid for hot keys (not adopted)](coarse-grid.md)
+- [The speed targets on one machine](speed-targets.md)
 - [The hot grid: fewer steps for keys that are read and written often](hot-grid.md)
 - [Fast freezes](fast-freezes.md)
 - [The order of resubmitted writes](write-sequences.md)

@@ -188,3 +188,87 @@ the client. One run; cells are the median latency and the CPU of all nodes, idle
 | Catch-up of an empty non-voter | 0.36 s | 1.01 s |
 
 TLS between nodes raises a non-voter from 0.15-0.18 to 0.18-0.19 core at 1,200 writes/s, and a voter from 0.29-0.35 to 0.33-0.37.
+
+## Around release `ef148fdb`
+
+### Forty sites on one machine, before the hot grid
+
+All nodes and the generator share a 32-core AMD EPYC virtual machine, at 30,000 reads and 600 writes a second. Each release ran three times, in turn with commit da151706.
+
+```sh
+scripts/measure.sh '--topology world40' '--direct --control 0 --size stripe --keys 15000 --warm-up 7s --duration 30s' '--scale 0.25'
+```
+
+| | Measured, in six runs | `b1d367f` | `35cd99b` | Goal |
+|---|---|---|---|---|
+| Check p99, worst site | **2.69, 2.08, 2.34; 2.46, 2.30, 2.11** | 2.46, 2.18, 2.08 | 1.89, 1.76, 1.54 | 2 |
+| Check p99.9, worst site | 3.4-4.8 | 3.7-5.5 | 2.6-4.4 | 5 |
+| Hot card p99 | 3.0-3.5 | 3.2-3.5 | 2.4-2.7 | 5 |
+| Write p50; p99 | **524-532**; 614 | 524-532; 614 | 467-475; 549-582 | 525; 650 |
+| Cores, median: voter; non-voter | 0.50-0.55; 0.12-0.15 | 0.48-0.51; 0.11-0.12 | 0.37-0.38; 0.10-0.11 | |
+| Idle non-voter with one shard, in percent of a core | 2.5-2.6 | | | 3 |
+
+At this load the check is no faster than that of `b1d367f`, and slower than that of the first release. On a busy host, its p99 was up to 12 ms.
+
+About 1% of checks wait for the clock bound. The floor for a write is 300 ms, and waiting for a majority's release (rule R9) adds 50 ms.
+
+
+### Freezes, before the hot grid
+
+Three runs each on the same kind of machine, at 30,000 reads and 600 writes a second. The first command is at commit 6c69ff4e, and the second at 602387b8.
+
+```sh
+scripts/measure.sh '--topology world40' '--direct --control 0 --size stripe --keys 15000 --warm-up 55s --duration 30s --timed-freezes 5' '--scale 0.25'
+scripts/measure.sh '--topology world8' '--direct --control 0 --size stripe --keys 300000 --values small --timed-freezes 5' \
+  '--scale 0.25 --duration 12s --overload-start 4s --mass-freeze 100000'
+```
+
+| | Measured | Goal |
+|---|---|---|
+| [Last old value](../docs/freezes.md) on world40, p50; p99 | 233-236; 315-318 | 270; 350 |
+| Reply to those freezes, p50 | 365-369 | |
+| Check p99 in those runs, worst site | 1.95, 1.97, **2.27** | 2 |
+| Check p99.9; slowest check. A check waits if its card is being frozen | 3.4-4.1; 95-106 | 5 |
+| Freezing 100,000 cards on world8, in seconds | 2.7-2.9 | 3 |
+| The same with [the example](../docs/freezes.md#many-cards), on an idle cluster; under load | **3.0-3.2; 3.4-3.8** | 3 |
+| Check p99 in the worst second of the mass freeze, all sites, by `scripts/measure-mass-freeze.sh bench` | **3.1, 3.1, 4.6** | 2 |
+| Last old value of single freezes in those runs, p50; p99 | 244-248; 307, 313, **380** | 270; 350 |
+
+
+### Faults, before the hot grid
+
+One node is killed and restarted, on one machine as above, in three runs that alternate with `b1d367f`. The figures are those of the untouched sites, where no request failed.
+The [fault suite](../docs/fault-suite.md) has other faults, and [the peak](../docs/benchmarks.md#the-peak) has faults on separate machines.
+
+```sh
+go run ./cmd/faultsuite --topology world40 --ranges 512 --keys 15000 --scenarios n-crash,v-crash
+```
+
+| | Slowest check | `b1d367f` | Goal | Slowest write | `b1d367f` | Goal |
+|---|---|---|---|---|---|---|
+| A non-voter | 16, 13, 16 | 27, 27 | 60 | 946, 980, 901 | 937, 942 | 1,200 |
+| A voter | 78, 45, 45 | 95, 113, 2,874 | 150 | 1,185, 1,175, 1,161 | 1,275, 1,296, 3,717 | 1,500 |
+
+The runs of `b1d367f` met a busier host, so they are no evidence of a gain. One of its figures for a non-voter was not recorded.
+
+
+### One edge node, before the hot grid
+
+The tables of this section have three alternating runs on a virtual machine with 32 AMD EPYC cores, beside the previous release, Valkey 9.1.0 and etcd 3.7.4. Bold figures miss their goal.
+[The journal](speed-limits.md) has the settings, and where the time goes.
+
+`scripts/compare-edge.sh` sends 12,500 TLS checks a second to a non-voter while 30,000 writes a second arrive, and the same load to a Valkey replica, whose reads may be stale. Two clusters ran at once, unless stated.
+The tables predate a [change of how the event loops wait](speed-limits.md#not-shown-to-be-at-a-limit). With it, the check p99 was **2.7 to 3.3 ms** in five quiet rounds, for 9% more CPU time.
+
+| | leasekv | `b1d367f` | Valkey | Goal |
+|---|---|---|---|---|
+| Check p99 in ms | **4.9, 3.1, 3.6** | 7.0, 2.7, 3.5 | 0.37, 0.39, 0.33 | 1.5 |
+| The same in four rounds with almost no steal | **4.3, 3.3, 4.0, 4.2** | 2.6, 2.6, 2.8, 2.8 | | 1.5 |
+| The same with one cluster on the machine | **5.5, 5.7, 4.7** | 3.0, 2.6, 2.7 | | 1.5 |
+| With `CLOCK_BOUND=100us` | **4.5, 5.5, 3.4** | 4.6, 2.4, 3.0 | | 1.5 x Valkey |
+| Cores | **1.15, 1.04, 1.01** | 1.38, 1.26, 1.23 | 0.60, 0.63, 0.58 | 1.2 x Valkey |
+| µs per check | **35.5, 35.6, 36.1** | 49, 51, 51 | 36, 36, 32 | 35 |
+| With `VALUES=cards`, which are compressed | 44, 50, 48 | | | 55 |
+| µs per applied write | **19, 20, 17** | 23, 19, 18 | 8.0, 8.6, 7.8 | 10 |
+| With `VALUES=cards` | **14, 14, 13** | | | 10 |
+| Write p50 in ms | 403, 403, 398 | 373, 372, 368 | | |
