@@ -38,7 +38,7 @@ p99 of the control in ms, for each run:
 | ... with both, and no further loop | 0.81, 0.56, 1.46 | 1.02 to 1.10 |
 
 The slice alone does half of the job, presumably because EEVDF lets a thread preempt only while it has had less than its share of the CPU, and the loop often has had more.
-The nice value was -10 at first, so that an ordinary thread kept a tenth of a shared CPU. It is -19 now: see the result below.
+The nice value is -10 in the product, so that an ordinary thread keeps a tenth of a shared CPU.
 
 The reserved CPU needs no privilege, but overrides the operator's affinity, ends the runtime's updates of `GOMAXPROCS`, and makes the nodes of one machine choose the same CPU.
 The commit "Reserve a CPU for the event loop" has it, and the next one removes it. A goroutine that is locked to its thread was not built: each yield would take two more wake-ups.
@@ -54,8 +54,8 @@ Each build kept its site and CPUs in all runs. p99 in ms:
 |---|---|---|---|
 | Before | 2.20, 2.02, 2.08 | 1.80, 1.64, 1.72 | 1.14, 1.04, 1.04 |
 | Without the privilege for a nice value | 1.51, 1.29, 1.71 | 0.81, 0.70, 0.95 | 1.05, 0.94, 1.02 |
-| Nice -10 | 1.25, 1.40, 1.36 | 0.63, 0.55, 0.68 | 1.05, 1.01, 1.02 |
-| **Nice -19** | 1.02, 0.99, 1.19 | 0.41, 0.46, 0.55 | 1.06, 1.03, 1.05 |
+| **Nice -10** | 1.25, 1.40, 1.36 | 0.63, 0.55, 0.68 | 1.05, 1.01, 1.02 |
+| Nice -19 | 1.02, 0.99, 1.19 | 0.41, 0.46, 0.55 | 1.06, 1.03, 1.05 |
 | Clock bound of 100 µs, before | 2.51, 1.83 | 1.96, 1.60 | 1.16, 1.03 |
 | The same with nice -10 | 1.04, 0.75 | 0.62, 0.64 | 1.09, 0.98 |
 | That bound on 2 CPUs, before | 6.80, 3.89 | 5.84, 3.55 | 1.03, 0.94 |

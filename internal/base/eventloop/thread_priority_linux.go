@@ -9,8 +9,8 @@ import (
 const (
 	// shortSlice is the shortest time slice that Linux accepts.
 	shortSlice = 100 * time.Microsecond
-	// raisedNice is so low because a thread preempts only while it has had less than its share (journal/read-tail.md).
-	raisedNice = -19
+	// raisedNice leaves an ordinary thread a tenth of a CPU that it shares with the loop.
+	raisedNice = -10
 )
 
 // priorityThread is the one thread of a Poller that preempts others. The kernel may wake a thread on a busy CPU while
