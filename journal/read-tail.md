@@ -62,7 +62,7 @@ Each build kept its site and CPUs in all runs. p99 in ms:
 | The same with nice -10 | 4.80, 4.08 | 4.06, 3.76 | 1.03, 0.92 |
 | A Valkey replica, alone on the machine | 0.34, 0.29 | 0.42, 0.28 | 0.62, 0.68 |
 
-Nice -19 is faster in every run. It leaves an ordinary thread 1.4% of a CPU while the loop runs there, and was not tested on a machine that is short of CPU.
+Nice -19 is faster in every run. It leaves an ordinary thread 1.4% of a CPU while the loop runs there, and was not tested on a machine that is short of CPU. The commit "Lower the event loop's nice value to -19" has it, and the next one removes it.
 **Two CPUs gain nothing at this load.** Presumably the other processor is busy at most decisions, so the loop parks.
 
 ## When the loop blocks

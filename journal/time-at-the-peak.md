@@ -231,7 +231,7 @@ Another 384 writes failed outside these intervals, all but three at Lagos and Lo
 |---|---|---|
 | No failed request; a check p99 of 5 ms at every site | Machines that lose over 40% of their CPU time cannot carry their share. At the others the control is as slow as the check, because threads wait for a CPU although two cores are idle | The tables above. In the best turn, the best site had 4.1 ms. An idle machine gives [1.3 to 1.4 ms](read-tail.md) |
 | 180 cores | An edge node takes 2.5 to 2.7 cores here, where its costs on an idle machine add up to about 1.5, and no part of the profile is large | In the second run an edge node had 13% in decompression, 11% in sending replies, 9% in lease messages and 8% in the store's writes |
-| The same | Healthy edge nodes still get many entries twice. The cause is not traced | 175,000 to 901,000 of 2.4 million at three nodes of the last turn |
+| The same | Edge nodes still get many entries twice, mostly because [a relay stays suspended](message-cost.md) | 2 to 8% of the entries at the median non-voter, and up to 43%. `ef148fdb` had 4 to 9%, and up to 39% |
 | Twice the writes | A group with two starved voters of five limits its ranges, and nothing moves their load to the other groups | The failures by generator, above |
 | A write within twice its limit | The lead follows the slowest holders, up to its cap | 780 to 990 ms at the leaders |
 
