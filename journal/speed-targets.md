@@ -42,3 +42,23 @@ Each release used its own generator. A pair is the two phases of one cluster. Th
 | Its slowest write | 1,169, 1,186, 1,242 | 1,246, 1,177, 1,238 |
 
 The slower writes are the cost of the hot grid. Its own share of the 0.3 ms that the check p99 gained was not isolated.
+
+## Writes, and four sites at their peak
+
+This machine's host was busy: its CPUs waited 70 to 323 s in each run of about 2 minutes. One rate was lost from the output. etcd is the version that conda-forge chose, which was not recorded.
+
+| | New | `ef148fdb` | etcd |
+|---|---|---|---|
+| `measure-fan-out.sh`, 20 + 6 s: µs per write at a voter | 140.0, 140.5, 139.5 | 172.5, 182.6, 166.1 | |
+| At a non-voter | 28.3, 28.3, 28.2 | 32.1, 34.7, 30.3 | |
+| `compare-writes.sh`, 6 + 5 s: writes a second | 31,474, lost, 48,063 | 33,001, 46,441, 47,405 | 29,900, 35,658, 28,374 |
+| Idle world40, both at once: percent of a core at a non-voter; a voter | 2.69; 9.82 | 2.65; 12.57 | |
+
+world4 ran with two copies, TLS and 400,000 card keys, for 8 s after a warm-up of 5 s. The generators of `ef148fdb` wrote no result within their limit of 28 s, so there is no comparison.
+
+| Load | Check p99, worst site | Failed checks | Failed writes | Write p50 | Generator's lateness p99 |
+|---|---|---|---|---|---|
+| 25,000 checks a second at each site, and 60,000 writes | 2,048, 176, 58 | 0 | 0 | 1,114, 786, 721 | 1,982, 65, 23 |
+| A tenth of the checks, and 120,000 writes | No result, 31, 56 | 0 | 9.0%, 8.9% | 1,524, 1,966 | 223, 426 |
+
+The goals, a p99 of 2 ms and 120,000 writes a second, are missed. No result had a violation.

@@ -272,3 +272,11 @@ The tables predate a [change of how the event loops wait](speed-limits.md#not-sh
 | µs per applied write | **19, 20, 17** | 23, 19, 18 | 8.0, 8.6, 7.8 | 10 |
 | With `VALUES=cards` | **14, 14, 13** | | | 10 |
 | Write p50 in ms | 403, 403, 398 | 373, 372, 368 | | |
+
+### Writes at a voter, before the hot grid
+
+| | leasekv | `b1d367f` | etcd | Goal |
+|---|---|---|---|---|
+| Thousands of writes a second | **40, 43, 42** | 49, 49, 49 | 35, 35, 31 | 2 x etcd |
+| µs per write at a voter that feeds seven sites | **163, 168, 177** | 145, 150, 156 | | 50 |
+| The same at those sites | 30, 31, 33 | 26, 27, 27 | | |
