@@ -225,6 +225,17 @@ Writes failed at every site in this turn, at the generators of the nodes that ho
 
 Another 384 writes failed outside these intervals, all but three at Lagos and London. The emulator does not cut client connections, so London's clients could read at other sites. A site that is 400 ms farther was not tried again.
 
+## Four sites at their peak on one machine
+
+75,000 reads a second at each site and 60,000 writes, for 7 or 8 s with 300,000 or 400,000 keys, on 32 cores that lost 7 to 44% to steal where it was recorded. Each cell has three runs, and the columns did not alternate.
+[client-cost.md](client-cost.md) and [speed-targets.md](speed-targets.md) have the settings. The CPUs were nearly all busy, and the generators' lateness set the p99.
+
+| | 5f78152b, one copy | With the client's changes, one copy | 0ed4caa2, two copies |
+|---|---|---|---|
+| Failed writes at the peak, in percent | 0.3, 0.8, 0.8 | 0, 0, 1.9 | 0, 0, 0 |
+| Check p99 at the peak, in ms | 2,327, 2,523, 4,096 | 34, 1,098, 12,912 | 2,048, 176, 58 |
+| Failed writes of 120,000 a second, in percent | 9.2, 13, 4.9 | 1.0, 0.02, no result | About 9, about 9, no result |
+
 ## What stands in the way
 
 | Target | Obstacle | Measurement |
