@@ -234,7 +234,7 @@ Another 384 writes failed outside these intervals, all but three at Lagos and Lo
 |---|---|---|---|
 | Failed writes at the peak, in percent | 0.3, 0.8, 0.8 | 0, 0, 1.9 | 0, 0, 0 |
 | Check p99 at the peak, in ms | 2,327, 2,523, 4,096 | 34, 1,098, 12,912 | 2,048, 176, 58 |
-| Failed writes of 120,000 a second, in percent | 9.2, 13, 4.9 | 1.0, 0.02, no result | About 9, about 9, no result |
+| Failed writes of 120,000 a second, in percent | 9.2, 13, 4.9 | 1.0, 0.02, no result | No result, 9.0, 8.9 |
 
 ## What stands in the way
 
