@@ -21,6 +21,8 @@ step. The node therefore waits for three changes of chronyd's reference time, co
 step. Three is the least that chronyd fits a line through; fewer were not measured. Recovery took 4.0 s in the test, and
 takes over three minutes at chronyd's default interval of 64 s.
 
+Meanwhile the bound is [widened, and lost only after a large step](bugs/small-step-loses-clock-bound.md).
+
 An emulated offset is invisible to chronyd, which would vouch for the wrong time. The clock adds it to a measured bound.
 
 ## Local references

@@ -22,6 +22,7 @@ func (b StatedBound) GetErrorBound() (time.Duration, bool) { return time.Duratio
 // again after a step.
 type measuredSource interface {
 	BoundSource
-	// invalidate makes the bound unknown until the source has measured the clock as it is now. It must not block.
-	invalidate()
+	// recordStep makes hasMeasuredStep false until the source has measured the clock as it is now. Neither may block.
+	recordStep()
+	hasMeasuredStep() bool
 }

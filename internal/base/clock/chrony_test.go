@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func encodeFloat(value float64) chronyFloat {
@@ -108,7 +110,7 @@ func TestBoundExpiresWithoutChrony(t *testing.T) {
 }
 
 func TestMeasuredClockRecoversAfterStep(t *testing.T) {
-	for _, step := range []time.Duration{5 * time.Millisecond, -5 * time.Millisecond, time.Hour, -time.Hour} {
+	for _, step := range []time.Duration{50 * time.Millisecond, -50 * time.Millisecond, time.Hour, -time.Hour} {
 		fake, reply := startFakeChrony(t, false), buildReply()
 		fake.pollReply(reply)
 		system := newFakeSystem()
@@ -133,6 +135,47 @@ func TestMeasuredClockRecoversAfterStep(t *testing.T) {
 		if !isBounded() || clock.GetStepCount() != 1 || !strings.Contains(fake.log.String(), "within its error bound again") {
 			t.Fatalf("no recovery after a step of %v; step count %d; log: %s", step, clock.GetStepCount(), &fake.log)
 		}
+	}
+}
+
+// runUpdates lets the daemon measure the clock after a step. The first update may precede the step.
+func (f *fakeChrony) runUpdates(reply trackingReply, afterUpdate func(isLast bool)) {
+	for index := range 1 + updatesAfterStep {
+		reply.ReferenceNanoseconds++
+		f.pollReply(reply)
+		afterUpdate(index == updatesAfterStep)
+	}
+}
+
+func TestSmallStepWidensMeasuredBoundUntilItIsMeasured(t *testing.T) {
+	for _, step := range []time.Duration{600 * time.Microsecond, 1200 * time.Microsecond, 5 * time.Millisecond, -5 * time.Millisecond} {
+		fake, reply := startFakeChrony(t, false), buildReply()
+		fake.pollReply(reply)
+		system := newFakeSystem()
+		clock := newClock(Options{Bound: fake.monitor, Logger: fake.monitor.logger}, system)
+		system.wall += int64(step)
+		checkInterval := func(isMeasured bool) {
+			system.advanceTime(time.Second)
+			wall := clock.Read().Wall
+			require.True(t, wall.IsBounded(), "step %v", step)
+			checkReadings(t, clock, system)
+			if sourceBound, _ := fake.monitor.GetErrorBound(); isMeasured {
+				require.LessOrEqual(t, wall.Latest-wall.Earliest, 2*int64(sourceBound), "step %v", step)
+			} else { // Either the time before the step or that after it may be right.
+				oldTime, bound := system.wall-int64(step), int64(time.Millisecond)
+				require.LessOrEqual(t, wall.Earliest, min(oldTime, system.wall)-bound, "step %v", step)
+				require.GreaterOrEqual(t, wall.Latest, max(oldTime, system.wall)+bound, "step %v", step)
+			}
+		}
+		checkInterval(false)
+		fake.runUpdates(reply, checkInterval)
+
+		// A measured step is forgotten, so a later bound may be smaller than it.
+		stepCount := clock.GetStepCount()
+		reply.Offset, reply.RootDispersion, reply.RootDelay = 0, encodeFloat(10e-6), 0
+		fake.pollReply(reply)
+		checkInterval(true)
+		require.Equal(t, stepCount, clock.GetStepCount())
 	}
 }
 

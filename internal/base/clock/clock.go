@@ -64,6 +64,8 @@ type Clock struct {
 	suspendMargin    int64 // maxSuspendError for each suspend, and disruptionMargin for each disruption.
 	resumedAt        Instant
 	isStepped        bool
+	// unmeasuredStepSize is the total size of the steps that a measuredSource has not measured yet.
+	unmeasuredStepSize int64
 }
 
 // anchor is an immutable checked reading, from which later readings are extrapolated.
@@ -205,8 +207,7 @@ func (c *Clock) refreshAnchor() Reading {
 	}
 	next.reading = Reading{Elapsed: elapsed, ResumedAt: c.resumedAt, Wall: Unbounded, SystemTime: after.wall}
 	expected := skewRange{low: c.trustedSkew.low + c.suspended, high: c.trustedSkew.high + c.suspended}
-	bound, isKnown := c.getErrorBound()
-	if c.checkStep(skew, expected, bound, isKnown) {
+	if bound, isBounded := c.getErrorBound(skew, expected); isBounded {
 		// After a step within the bound, either the old or the new wall time may be the correct one.
 		next.reading.Wall = Interval{
 			Earliest: min(before.wall, before.monotonic+expected.low) - bound,
@@ -248,49 +249,60 @@ func (c *Clock) checkSuspend(skew skewRange) (hasResumed bool) {
 	return true
 }
 
-func (c *Clock) getErrorBound() (int64, bool) {
+// getErrorBound returns the bound that applies at skew, if there is one. It logs each step beyond the source's bound, and each recovery.
+func (c *Clock) getErrorBound(skew, expected skewRange) (bound int64, isBounded bool) {
 	if c.bound == nil {
 		return 0, false
 	}
-	bound, isKnown := c.bound.GetErrorBound()
-	if _, isMeasured := c.bound.(measuredSource); isMeasured {
-		// The daemon would measure a real offset, but cannot see an emulated one.
-		bound += time.Duration(c.offset.Load()).Abs()
-		isKnown = isKnown && bound <= maxMeasuredBound
-	}
-	return int64(bound), isKnown
-}
-
-// checkStep reports whether bound applies: it is known, and skew is not certainly further than it from expected.
-// It logs each step and each recovery.
-func (c *Clock) checkStep(skew, expected skewRange, bound int64, isKnown bool) (isBounded bool) {
+	sourceBound, isKnown := c.bound.GetErrorBound()
+	bound = int64(sourceBound)
+	step := max(0, skew.low-expected.high) + min(0, skew.high-expected.low)
+	stepSize := max(step, -step)
 	source, isMeasured := c.bound.(measuredSource)
-	if !isKnown && !isMeasured {
-		return false
-	} else if !isKnown {
+	if !isMeasured {
+		if isKnown && stepSize > bound {
+			c.reportStep(step, bound, "wall time is unbounded until it steps back or the node restarts")
+		} else if isKnown {
+			c.reportRecovery(bound)
+		}
+		return bound, isKnown && stepSize <= bound
+	}
+	if !isKnown {
 		bound = int64(maxMeasuredBound)
 	}
-	step := max(0, skew.low-expected.high) + min(0, skew.high-expected.low)
-	if max(step, -step) <= bound {
-		if isKnown && c.isStepped {
-			c.isStepped = false
-			c.logger.Info("wall clock is within its error bound again", "bound", time.Duration(bound))
-		}
-		return isKnown
-	}
-	recovery := "it steps back or the node restarts"
-	if isMeasured {
-		recovery = "the clock source has measured it again"
-		source.invalidate()
+	// The daemon would measure a real offset, but cannot see an emulated one.
+	bound += int64(time.Duration(c.offset.Load()).Abs())
+	if stepSize > min(bound, skewTolerance) {
+		source.recordStep()
 		c.trustedSkew = skewRange{low: skew.low - c.suspended, high: skew.high - c.suspended}
+		c.unmeasuredStepSize += stepSize
+		if stepSize > min(bound, int64(maxMeasuredBound)) {
+			c.reportStep(step, bound, "its bound is wider, or lost, until the clock source has measured it again")
+		}
+	} else if c.unmeasuredStepSize > 0 && source.hasMeasuredStep() {
+		c.unmeasuredStepSize = 0
 	}
+	// The time before the steps may be the right one, and the daemon's correction may overshoot by as much.
+	bound += 2 * c.unmeasuredStepSize
+	if isBounded = isKnown && bound <= int64(maxMeasuredBound); isBounded && c.unmeasuredStepSize == 0 {
+		c.reportRecovery(bound)
+	}
+	return bound, isBounded
+}
+
+func (c *Clock) reportStep(step, bound int64, effect string) {
 	if !c.isStepped {
 		c.isStepped = true
 		c.stepCount.Add(1)
-		c.logger.Warn("wall clock stepped beyond its error bound; wall time is unbounded until "+recovery,
-			"step", time.Duration(step), "bound", time.Duration(bound))
+		c.logger.Warn("wall clock stepped beyond its error bound; "+effect, "step", time.Duration(step), "bound", time.Duration(bound))
 	}
-	return false
+}
+
+func (c *Clock) reportRecovery(bound int64) {
+	if c.isStepped {
+		c.isStepped = false
+		c.logger.Info("wall clock is within its error bound again", "bound", time.Duration(bound))
+	}
 }
 
 func isBeyondTolerance(difference int64) bool { return max(difference, -difference) > skewTolerance }

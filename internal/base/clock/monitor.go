@@ -106,13 +106,19 @@ func (m *Monitor) GetErrorBound() (time.Duration, bool) {
 	defer m.mutex.Unlock()
 	now := time.Now()
 	age := max(now.Sub(m.measuredAt), now.Round(0).Sub(m.measuredAt)) // Only the wall clock includes suspend.
-	if !m.isKnown || m.missingUpdateCount > 0 || age > maxMeasurementAge {
+	if !m.isKnown || age > maxMeasurementAge {
 		return 0, false
 	}
 	return m.latest.getBound(age), true
 }
 
-func (m *Monitor) invalidate() {
+func (m *Monitor) hasMeasuredStep() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.missingUpdateCount == 0
+}
+
+func (m *Monitor) recordStep() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.invalidatedAt, m.missingUpdateCount = time.Now(), updatesAfterStep
