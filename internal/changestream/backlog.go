@@ -15,7 +15,9 @@ func (b *backlogState) addProgress(progress Progress) {
 	}
 }
 
+func (b *backlogState) isInProgress() bool { return b.hasEntries && !b.hasEnded }
+
 // isTimeoutSuspended reports whether the request's ranges wait for a finite transfer, which does not count toward UnavailableTimeout.
 func (q *nodeRequest) isTimeoutSuspended() bool {
-	return q.isSnapshot || q.backlog.hasEntries && !q.backlog.hasEnded
+	return q.isSnapshot || q.backlog.isInProgress()
 }

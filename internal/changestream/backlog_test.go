@@ -15,6 +15,9 @@ import (
 
 const timeoutTickCount = int(time.Minute / tickInterval)
 
+// failureFrame makes runTicksAfterFailover fail the request.
+var failureFrame = &Frame{}
+
 // runTicksAfterFailover fails the first request of a reader of two ranges. At each tick, each later request then receives the result
 // of getFrame, unless that is nil. frameIndex restarts with each request. It returns at the first error, or after three timeouts.
 func runTicksAfterFailover(t *testing.T, getFrame func(frameIndex int) *Frame) (tickCount int, _ error) {
@@ -35,7 +38,10 @@ func runTicksAfterFailover(t *testing.T, getFrame func(frameIndex int) *Frame) (
 			return tickCount, err
 		}
 		for _, request := range r.requests {
-			if frame := getFrame(frameCounts[request]); frame != nil {
+			if frame := getFrame(frameCounts[request]); frame == failureFrame {
+				require.NoError(t, r.receiveFailure(request, io.ErrUnexpectedEOF))
+				clear(r.failedNodes)
+			} else if frame != nil {
 				require.NoError(t, r.receiveFrame(request, frame))
 			}
 			frameCounts[request]++
@@ -55,6 +61,19 @@ func TestIdleRangeDoesNotTimeOutDuringBacklog(t *testing.T) {
 			return &Frame{} // The node has read only entries that the request does not need.
 		}
 		return newEntryFrame(frameIndex)
+	})
+	require.NoError(t, err)
+}
+
+func TestFailoversDuringBacklogDoNotAddUp(t *testing.T) {
+	_, err := runTicksAfterFailover(t, func(frameIndex int) *Frame {
+		switch frameIndex {
+		case timeoutTickCount / 2:
+			return newEntryFrame(frameIndex)
+		case timeoutTickCount/2 + 1:
+			return failureFrame
+		}
+		return nil
 	})
 	require.NoError(t, err)
 }

@@ -20,15 +20,19 @@ var errNoServingNode = errors.New("no node serves the change stream")
 // It passes the first such error to reportRetry.
 func ConnectWithRetries(ctx context.Context, options Options, reportRetry func(error)) (*Client, error) {
 	deadline := time.Now().Add(cmp.Or(options.UnavailableTimeout, defaultUnavailableTimeout))
-	for isFirstAttempt := true; ; isFirstAttempt = false {
-		client, err := Connect(ctx, options)
-		if !isTransientConnectError(err) || time.Now().After(deadline) {
+	attemptContext, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	var lastErr error
+	for {
+		client, err := Connect(attemptContext, options)
+		if !isTransientConnectError(err) {
 			return client, err
-		}
-		if isFirstAttempt {
+		} else if time.Now().After(deadline) {
+			return nil, cmp.Or(lastErr, err) // The error of an attempt that the deadline has cut short would hide the cause.
+		} else if lastErr == nil {
 			reportRetry(err)
 		}
-		if retry.Sleep(ctx, connectRetryInterval) != nil {
+		if lastErr = err; retry.Sleep(ctx, min(connectRetryInterval, time.Until(deadline))) != nil {
 			return nil, context.Cause(ctx)
 		}
 	}

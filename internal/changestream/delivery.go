@@ -29,6 +29,12 @@ func (r *reader) receiveFailure(request *nodeRequest, err error) error {
 	if isPermanent {
 		return err
 	}
+	for index := range r.ranges {
+		// A backlog that was interrupted has still become shorter.
+		if r.ranges[index].owner == request && request.backlog.isInProgress() {
+			r.ranges[index].failedTickCount = 0
+		}
+	}
 	r.endRequest(request, err)
 	return nil
 }

@@ -57,6 +57,8 @@ func (e *exporter) hasExpired(r Record) bool {
 	return r.Exists && r.ExpiresAt != 0 && r.ExpiresAt <= e.time
 }
 
+var errLateHeader = errors.New("no answer before the timeout")
+
 // Export passes each key that matches and existed at one time to addRecords, once. It returns that time, which is
 // after the start of the call. It calls addRecords concurrently, and fails if a node does after the first record.
 func (c *Client) Export(ctx context.Context, match string, addRecords func([]Record) error) (Time, error) {
@@ -93,11 +95,13 @@ func (c *Client) Export(ctx context.Context, match string, addRecords func([]Rec
 func (e *exporter) openSnapshots(ctx context.Context) (lastErr error) {
 	routes, refused := newRouter(e.client.initial.Cluster, e.cursor.Site), refusals{}
 	for deadline := time.Now().Add(e.client.options.UnavailableTimeout); ctx.Err() == nil; time.Sleep(tickInterval) {
-		for _, source := range e.requestSnapshots(ctx, routes, refused) {
+		for _, source := range e.requestSnapshots(ctx, deadline, routes, refused) {
 			if source.err != nil {
 				isPermanent, err := routes.recordFailure(source.node, source.err)
-				if lastErr = err; isPermanent {
+				if isPermanent {
 					return err
+				} else if lastErr == nil || time.Now().Before(deadline) { // A request that the deadline has cut short would hide the cause.
+					lastErr = err
 				}
 				continue
 			}
@@ -119,8 +123,8 @@ func (e *exporter) openSnapshots(ctx context.Context) (lastErr error) {
 	return context.Cause(ctx)
 }
 
-// requestSnapshots sends one request to each node that is selected for a range without a snapshot.
-func (e *exporter) requestSnapshots(ctx context.Context, routes *router, refused refusals) (sources []*exportSource) {
+// requestSnapshots sends one request to each node that is selected for a range without a snapshot. A header must arrive by deadline.
+func (e *exporter) requestSnapshots(ctx context.Context, deadline time.Time, routes *router, refused refusals) (sources []*exportSource) {
 	cursorsByNode := map[*topology.Node][]Progress{}
 	for rangeID := range topology.RangeID(len(e.cursor.Ranges)) {
 		if e.cursor.Ranges[rangeID].Index != 0 {
@@ -139,6 +143,14 @@ func (e *exporter) requestSnapshots(ctx context.Context, routes *router, refused
 		source, body := &exportSource{node: node}, e.client.newRequest(e.match)
 		sources, body.Cursors, body.MergesSnapshots = append(sources, source), cursors, true
 		requests.Go(func() {
+			ctx, cancel := context.WithCancelCause(ctx)
+			timer := time.AfterFunc(time.Until(deadline), func() { cancel(errLateHeader) })
+			defer func() {
+				if !timer.Stop() && source.err == nil {
+					source.err = errLateHeader
+					source.response.closeBody()
+				}
+			}()
 			if source.response, source.err = e.client.sendRequest(ctx, node, SnapshotPath, body); source.err != nil {
 				return
 			}

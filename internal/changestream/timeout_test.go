@@ -36,15 +36,24 @@ func TestConnectToSilentNodeEndsAtTimeout(t *testing.T) {
 	options, startedAt := startSilentNode(t, "", 50*time.Millisecond), time.Now()
 	_, err := ConnectWithRetries(t.Context(), options, func(error) {})
 	require.ErrorIs(t, err, errNoServingNode)
-	assert.Less(knownissue.ExpectFailure(t, "timeout-waits-for-silent-node"), time.Since(startedAt), probeTimeout)
+	require.Less(t, time.Since(startedAt), probeTimeout)
 }
 
 func TestExportFromSilentNodeEndsAtTimeout(t *testing.T) {
 	client, err := Connect(t.Context(), startSilentNode(t, ClusterPath, 10*time.Millisecond))
 	require.NoError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	ctx, cancel := context.WithTimeout(t.Context(), snapshotSilenceTimeout/2)
 	defer cancel()
 	_, err = client.Export(ctx, "", nil)
-	require.Error(t, err)
+	require.ErrorContains(t, err, "some ranges were unavailable")
+	require.NoError(t, ctx.Err())
+}
+
+func TestReadFromSilentNodeEndsAtTimeout(t *testing.T) {
+	client, err := Connect(t.Context(), startSilentNode(t, ClusterPath, 10*time.Millisecond))
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	require.Error(t, client.Read(ctx, ReadOptions{}, Consumer{}))
 	assert.NoError(knownissue.ExpectFailure(t, "timeout-waits-for-silent-node"), ctx.Err())
 }

@@ -19,4 +19,7 @@
 A tester (a model) of it showed a worse bug. If the nodes returned 50 s into the default timeout, the search for a node that retains the changes lost its 15 s.
 `changes` then called a valid cursor "no longer retained", and advised a reload (2 of 2 runs).
 
-**Open** (`timeout-waits-for-silent-node`): `TestConnectToSilentNodeEndsAtTimeout`, `TestExportFromSilentNodeEndsAtTimeout`.
+**Fix** of the two parts that do not touch that search: the timeout cancels an attempt to connect, and an export's wait for the start of a snapshot.
+`TestConnectToSilentNodeEndsAtTimeout` and `TestExportFromSilentNodeEndsAtTimeout` were expected failures.
+
+**Open** (`timeout-waits-for-silent-node`): a running read counts only from its first failure. `TestReadFromSilentNodeEndsAtTimeout`.

@@ -1,4 +1,4 @@
-# A resumed restore times out during its backlog (open)
+# A resumed restore timed out during its backlog
 
 **Found by** an independent tester (a model) of the change reader.
 
@@ -7,4 +7,8 @@ With `--timeout 5s` at 8 Mbit/s, `changes` failed after four failovers during on
 
 **Cause,** by reading. The write of an absent key is repeated until the fence has caught up, and the writer counts only finished writes as progress. The reader suspends its timeout during a backlog, but does not reset it.
 
-**State.** `backlog-counts-toward-timeout`, with no attempt. `TestOperationThatTheClusterAnswersDoesNotTimeOut` is expected to fail.
+**Fix.** Every attempt that the cluster runs counts as progress; the fence's reader has its own timeout. A request that fails during its backlog, after it has delivered entries, resets the timeout of its ranges.
+
+**Tests.** `TestOperationThatTheClusterAnswersDoesNotTimeOut` was an expected failure, and now repeats its operation for two timeouts instead of 15. `TestFailoversDuringBacklogDoNotAddUp` failed before. The run at 4 Mbit/s was not repeated.
+
+**Cost.** A restore whose link is slower than the cluster's deletions runs until their history has expired, instead of failing after a minute.

@@ -89,7 +89,7 @@ type Writer struct {
 	progressTime   time.Time
 }
 
-// Connect returns a Writer that stops when ctx ends, or when no operation has finished for options.UnavailableTimeout.
+// Connect returns a Writer that stops when ctx ends, or when the cluster has run no attempt for options.UnavailableTimeout.
 // maxRate limits the operations per second, unless it is zero. The caller must close the Writer.
 func Connect(ctx context.Context, options changestream.Options, maxRate uint) (*Writer, error) {
 	return connectWriter(ctx, options, maxRate, routing.BulkAttemptLifetime)
@@ -235,19 +235,23 @@ func (p *pendingWrite) AppendAttempt(buffer []byte, mayHaveRun bool) ([]byte, ro
 func (p *pendingWrite) HandleReply(encoded []byte, mayHaveRun bool) (isAccepted bool) {
 	w := p.writer
 	var reply protocol.Reply
+	isAccepted = true
 	if err := reply.Decode(encoded); err != nil {
 		w.cancel(err)
 	} else if reply.HasErrorCode("WRONGSITE") {
 		w.cancel(fmt.Errorf("%s; %w", reply.Data, ErrOtherKeyspace))
 	} else if reply.HasErrorCode("OOM", "NOAUTH") || isUserRefusal(encoded) {
 		w.cancel(fmt.Errorf("the cluster refuses the writes: %s", reply.Data))
-	} else if !p.operation.HandleReply(&reply, mayHaveRun) {
-		return false
+	} else {
+		isAccepted = p.operation.HandleReply(&reply, mayHaveRun)
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.unexpiredCount++
-	return true
+	// The cluster has run the attempt, so an operation that asks for another waits for something with its own timeout.
+	if w.progressTime = time.Now(); isAccepted {
+		w.unexpiredCount++
+	}
+	return isAccepted
 }
 
 // isUserRefusal reports whether reply is a NOPERM that every key would get.

@@ -34,7 +34,7 @@ var fakeClockOrigin = time.Now().Add(-time.Hour)
 type writeHandler func(site, key, value string) string
 
 // startFakeSites starts the sites a and b, with one node each.
-func startFakeSites(t *testing.T, handleWrite writeHandler) (changestream.Options, map[string]net.Listener) {
+func startFakeSites(t testing.TB, handleWrite writeHandler) (changestream.Options, map[string]net.Listener) {
 	var mutex sync.Mutex
 	cluster := routingtest.StartCluster(t, func(request routingtest.Request) string {
 		assert.True(t, request.IsLowPriority)
