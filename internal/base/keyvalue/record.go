@@ -52,6 +52,8 @@ type Record struct {
 	Exists    bool
 	// Encoding is the format of Value. It is PlainString for a key that does not exist.
 	Encoding Encoding
+	// CompressedSize is the size that Value had before its decompression, or zero. No format carries it.
+	CompressedSize uint16
 }
 
 // Write replaces the record of a key. A record that does not exist is stored as a tombstone.

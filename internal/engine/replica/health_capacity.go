@@ -153,3 +153,25 @@ func (v *voter) limitGrowth(request *command.Request, records []storage.Record, 
 	e.counters.GrowthRefusalCount++
 	*outcome, *when = command.Outcome{Reply: refusal}, rangelog.Schedule{}
 }
+
+// limitCompressedGrowth is limitGrowth for the stored sizes, after compressWrites. Values of one kind compress slightly differently,
+// so they may also grow by a sixteenth of their plain size. An urgent write is exempt, since its rate is limited.
+func (v *voter) limitCompressedGrowth(p *proposal, records []storage.Record, outcome *command.Outcome, when *rangelog.Schedule) {
+	e, s := v.replica.engine, v.replica.findExhaustedHolder()
+	if s == nil || s.capacity.exhaustedResource == capacity.IndexMemory || p.isUrgent || isMembershipWrite(p.request) {
+		return
+	}
+	storedRecords, maxGrowthBytes := slices.Clone(records), maxValueGrowthBytes
+	for index, record := range records {
+		if record.CompressedSize > 0 {
+			storedRecords[index].Value = record.Value[:min(int(record.CompressedSize), len(record.Value))]
+			maxGrowthBytes += len(record.Value) / 16
+		}
+	}
+	if _, storedBytes := p.request.GetGrowth(storedRecords, *outcome); storedBytes > maxGrowthBytes {
+		e.counters.GrowthRefusalCount++
+		*outcome, *when = command.Outcome{Reply: command.EncodeOutOfCapacity(fmt.Sprintf(
+			"the new values would take %d more bytes after compression, but node %s is out of %v; deletes are accepted",
+			storedBytes, e.getNodeName(s.peer.id), s.capacity.exhaustedResource))}, rangelog.Schedule{}
+	}
+}

@@ -283,6 +283,7 @@ func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time
 	e.refuseForeignKeys(request, &outcome, &when)
 	v.limitGrowth(request, records, &outcome, &when)
 	p.evaluationWork = decodingWork + outcome.Work + v.compressWrites(p, outcome.Writes, position.Index+uint64(outcome.History.ReservedCount))
+	v.limitCompressedGrowth(p, records, &outcome, &when)
 	v.limitSpace(p, &outcome, &when)
 	position.Index += uint64(outcome.History.ReservedCount)
 	if len(outcome.Writes) > 0 {

@@ -114,6 +114,7 @@ func (s Set) Decompress(record *keyvalue.Record, buffer []byte) ([]byte, error) 
 	if err != nil {
 		return buffer, fmt.Errorf("decompress a value of %d bytes with dictionary %016x: %w", len(record.Value), dictionary.ID, err)
 	}
+	record.CompressedSize = uint16(len(record.Value)) // It is at most seven eighths of MaxValueSize.
 	record.Value, record.Encoding = slices.Clip(extended[len(buffer):]), record.Encoding.GetPlain()
 	return extended, nil
 }

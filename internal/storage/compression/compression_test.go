@@ -50,7 +50,7 @@ func TestUnseenCardsShrinkToAThird(t *testing.T) {
 		require.Equal(t, len(card), GetPlainSize(&record))
 		buffer, err := set.Decompress(&record, buffer[:6])
 		require.NoError(t, err)
-		require.Equal(t, keyvalue.Record{Value: card, Exists: true, Encoding: keyvalue.PlainHash}, record)
+		require.Equal(t, keyvalue.Record{Value: card, Exists: true, CompressedSize: uint16(len(compressed)), Encoding: keyvalue.PlainHash}, record)
 		require.Equal(t, "prefix"+string(card), string(buffer))
 	}
 	require.Less(t, 3*storedBytes, plainBytes)

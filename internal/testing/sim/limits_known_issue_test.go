@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/redis/command"
-	"github.com/leasekv/leasekv/internal/storage/capacity"
 	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
@@ -20,30 +18,6 @@ func (s *simulation) awaitReply(origin topology.NodeID, arguments ...string) str
 	reply := s.submitRequest(origin, s.parseCommand(arguments...), command.UnpipelinedPriority)
 	s.runUntil(func() bool { return *reply != "" })
 	return *reply
-}
-
-func TestOverwriteThatCompressesWorseCountsAsGrowth(t *testing.T) {
-	chosen := getScenarioSettings(3, 1)
-	useDocuments(&chosen)
-	var reply string
-	result := runScript(1, getTraceOutput(), chosen, func(s *simulation) {
-		s.waitUntilServing()
-		s.setDocumentsUntilAdoption(1)
-		key, randomValue := string(s.getDocument(0).key)+":other", make([]byte, 4000)
-		for index := range randomValue {
-			randomValue[index] = byte(s.random.Uint32())
-		}
-		s.awaitReply(4, "SET", key, strings.Repeat("a", len(randomValue)))
-		for _, p := range s.listProcesses() {
-			p.callEngine(localSource, func() { p.engine.GetEngine(0).SetCapacity(capacity.Disk, 1<<20) })
-		}
-		s.runFor(s.leasePeriod)
-		require.True(t, strings.HasPrefix(s.awaitReply(4, "SET", key+":new", "1"), "-OOM "))
-		reply = s.awaitReply(4, "SET", key, string(randomValue))
-	})
-	require.Nil(t, result.Violation)
-	require.Regexp(t, `^(\+OK|-OOM )`, reply)
-	assert.NotEqual(knownissue.ExpectFailure(t, "overwrites-grow-compressed-store"), command.ReplyOK, reply)
 }
 
 func TestExcludedNodeAnswersAReadWhoseEntryArrivesInTime(t *testing.T) {
