@@ -90,7 +90,7 @@ func (p *pipeline) runInOrder(ctx context.Context, indexes []int) {
 		if !hasRecords {
 			batch = batch[:findRepeatedWrite(batch)]
 		}
-		results, err := p.client.runBatch(ctx, batch, p.expiry.chooseStartTime(batch))
+		results, err := p.client.runBatch(ctx, batch, p.expiry.startBatch(batch, indexes[:len(batch)]))
 		if errors.Is(err, errRecordUnavailable) {
 			hasRecords = false
 			continue

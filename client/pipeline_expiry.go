@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/redis/protocol"
@@ -13,10 +14,11 @@ import (
 // pipeline. But with a high age, a leader refuses a write of any key that was recently deleted, because it cannot tell that from an expiry.
 // So a long pipeline reads the expiration times of its keys, and only a batch that needs the protection reports the age.
 const (
-	renewalMargin = 5 * time.Second
-	// maxUncheckedAge is the age below which a batch always reports it, because the nodes then count no wait.
+	renewalMargin = time.Second
+	// maxUncheckedAge is the age below which a batch always reports it. A leader remembers for that long which keys have expired.
 	maxUncheckedAge = protocol.AnswerTimeout
-	expiryReadDelay = 3 * time.Second
+	// expiryReadDelay precedes the expiry of every protected key.
+	expiryReadDelay = renewalMargin / 2
 )
 
 // pipelineExpiry is safe for concurrent use. The zero value protects nothing.
@@ -24,6 +26,8 @@ type pipelineExpiry struct {
 	startedAt time.Time
 	// getExpiries returns a lower bound of the expiration time of each key that may have had over renewalMargin to live at startedAt.
 	getExpiries func() map[string]time.Time
+	// isStarted has an element for each command. The keys of the commands that have started need no read.
+	isStarted []atomic.Bool
 }
 
 func (c Command) mayRenewKey() bool { return c.kind == kindWrite }
@@ -33,16 +37,17 @@ func (c *Client) watchExpiries(ctx context.Context, startedAt time.Time, command
 	if c.identity.IsLowPriority || !slices.ContainsFunc(commands, Command.mayRenewKey) {
 		return pipelineExpiry{}, func() bool { return false }
 	}
-	getExpiries := sync.OnceValue(func() map[string]time.Time { return c.readExpiries(ctx, startedAt, commands) })
-	return pipelineExpiry{startedAt, getExpiries}, time.AfterFunc(expiryReadDelay-time.Since(startedAt), func() { getExpiries() }).Stop
+	isStarted := make([]atomic.Bool, len(commands))
+	getExpiries := sync.OnceValue(func() map[string]time.Time { return c.readExpiries(ctx, startedAt, commands, isStarted) })
+	return pipelineExpiry{startedAt, getExpiries, isStarted}, time.AfterFunc(expiryReadDelay-time.Since(startedAt), func() { getExpiries() }).Stop
 }
 
-func (c *Client) readExpiries(ctx context.Context, startedAt time.Time, commands []Command) map[string]time.Time {
+func (c *Client) readExpiries(ctx context.Context, startedAt time.Time, commands []Command, isStarted []atomic.Bool) map[string]time.Time {
 	var reads []Command
 	isListed, expiries := make(map[string]bool), make(map[string]time.Time)
-	for _, command := range commands {
+	for index, command := range commands {
 		for _, key := range command.keys {
-			if command.mayRenewKey() && !isListed[key] {
+			if command.mayRenewKey() && !isStarted[index].Load() && !isListed[key] {
 				reads, isListed[key] = append(reads, newKeyCommand(kindRead, "PTTL", key)), true
 			}
 		}
@@ -61,14 +66,25 @@ func (c *Client) readExpiries(ctx context.Context, startedAt time.Time, commands
 	return expiries
 }
 
-// chooseStartTime returns the time from which the nodes protect the renewals of batch, or zero for its own start.
+// startBatch returns the time from which the nodes protect the renewals of batch, or zero for its own start. indexes are those of its commands.
+func (e pipelineExpiry) startBatch(batch []Command, indexes []int) time.Time {
+	if e.startedAt.IsZero() || e.isStarted[indexes[0]].Load() { // The keys of a repeated batch may not have been read.
+		return e.startedAt
+	}
+	startTime := e.chooseStartTime(batch)
+	for _, index := range indexes {
+		e.isStarted[index].Store(true)
+	}
+	return startTime
+}
+
 func (e pipelineExpiry) chooseStartTime(batch []Command) time.Time {
-	if e.startedAt.IsZero() || time.Since(e.startedAt) < maxUncheckedAge {
+	if time.Since(e.startedAt) < maxUncheckedAge {
 		return e.startedAt
 	}
 	isExpiring := func(key string) bool {
 		expiresAt, isFound := e.getExpiries()[key]
-		return isFound && time.Until(expiresAt) <= renewalMargin
+		return isFound && time.Until(expiresAt) <= renewalMargin+maxUncheckedAge
 	}
 	if slices.ContainsFunc(batch, func(command Command) bool {
 		return command.mayRenewKey() && slices.ContainsFunc(command.keys, isExpiring)

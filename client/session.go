@@ -3,6 +3,8 @@ package client
 import (
 	"crypto/rand"
 	"encoding/binary"
+	"slices"
+	"sort"
 	"strconv"
 	"sync"
 	"time"
@@ -21,7 +23,8 @@ type session struct {
 	id       string
 	sequence uint64
 	// nonce is new for each call. crypto/rand gives the copies of a cloned machine different ones.
-	nonce uint64
+	nonce      uint64
+	releasedAt time.Time
 }
 
 func newSession() *session { return &session{id: rand.Text()} }
@@ -33,13 +36,10 @@ func (s *session) startCall() *session {
 	return s
 }
 
-func (s *session) appendCallCommand(buffer []byte, keyspace topology.KeyspaceID, form writeForm, age time.Duration) []byte {
+func (s *session) appendCallCommand(buffer []byte, keyspace topology.KeyspaceID, form writeForm) []byte {
 	arguments := []string{"CLIENT", "CALL", s.id, strconv.FormatUint(s.sequence, 10), strconv.FormatUint(s.nonce, 10), strconv.Itoa(int(keyspace))}
 	if form == pipelinedCommands || form == repeatingCommands {
 		arguments = append(arguments, "PIPELINE")
-	}
-	if age >= protocol.MinReportedCallAge {
-		arguments = append(arguments, "AGE", strconv.FormatInt(age.Milliseconds(), 10))
 	}
 	return protocol.AppendCommand(buffer, arguments...)
 }
@@ -50,16 +50,23 @@ type sessionPool struct {
 	idleByGroup map[routing.Slot][]*session
 }
 
-// acquireSession prefers the session that was used last, so that the records of the others are removed.
-func (p *sessionPool) acquireSession(slot routing.Slot) *session {
+// acquireSession prefers the session that was used last, so that the records of the others are removed. But a leader takes
+// the deletions before a session's previous call for ones that preceded renewalStart, so that call must have ended before a
+// protected key could expire.
+func (p *sessionPool) acquireSession(slot routing.Slot, renewalStart time.Time) *session {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	idle := p.idleByGroup[slot/slotsPerSessionGroup]
-	if len(idle) == 0 {
+	count := len(idle)
+	if !renewalStart.IsZero() {
+		count = sort.Search(count, func(index int) bool { return idle[index].releasedAt.Sub(renewalStart) > renewalMargin/2 })
+	}
+	if count == 0 {
 		return newSession()
 	}
-	p.idleByGroup[slot/slotsPerSessionGroup] = idle[:len(idle)-1]
-	return idle[len(idle)-1]
+	acquired := idle[count-1]
+	p.idleByGroup[slot/slotsPerSessionGroup] = slices.Delete(idle, count-1, count)
+	return acquired
 }
 
 func (p *sessionPool) releaseSession(slot routing.Slot, released *session) {
@@ -68,5 +75,6 @@ func (p *sessionPool) releaseSession(slot routing.Slot, released *session) {
 	if p.idleByGroup == nil {
 		p.idleByGroup = make(map[routing.Slot][]*session)
 	}
+	released.releasedAt = time.Now()
 	p.idleByGroup[slot/slotsPerSessionGroup] = append(p.idleByGroup[slot/slotsPerSessionGroup], released)
 }

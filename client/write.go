@@ -47,13 +47,9 @@ var errRecordUnavailable = errors.New("the call cannot have a deduplication reco
 // writeCall is the routing.Operation of one command or transaction.
 type writeCall struct {
 	routing.Write
-	client    *Client
-	commands  []Command
-	startedAt time.Time
-	form      writeForm
-	// needsNewSession is set if an idle session may have run a call since a key could expire. The leader takes the earlier
-	// deletions for ones that preceded startedAt.
-	needsNewSession bool
+	client   *Client
+	commands []Command
+	form     writeForm
 	// These fields change only while no attempt may have run. A call has a record, ID keys, or neither.
 	usesRecord bool
 	// session is nil until an attempt is sent, so the calls that wait in this client add no records.
@@ -80,10 +76,12 @@ func (c *Client) runWrite(ctx context.Context, commands []Command, form writeFor
 		timeout = maxWriteTimeout
 	}
 	call := &writeCall{
-		client: c, commands: commands, form: form, startedAt: cmp.Or(pipelineStart, now), retention: timeout + idKeyMargin, done: make(chan error, 1),
+		client: c, commands: commands, form: form, retention: timeout + idKeyMargin, done: make(chan error, 1),
 	}
-	call.needsNewSession = now.Sub(call.startedAt) >= maxUncheckedAge
 	call.Write = routing.Write{Identity: c.identity, Slot: getSharedSlot(commands), Deadline: now.Add(timeout), Operation: call, Reservation: reservation}
+	if !c.identity.IsLowPriority && slices.ContainsFunc(commands, Command.mayRenewKey) {
+		call.RenewalStart = cmp.Or(pipelineStart, now)
+	}
 	if c.refreshRecordSupport(ctx, call.Slot); ctx.Err() != nil {
 		return Result{}, newRefusal(ctx.Err())
 	}
@@ -143,7 +141,7 @@ func (w *writeCall) chooseDeduplication() {
 func (w *writeCall) lacksRequiredRecord() bool { return w.form == repeatingCommands && !w.usesRecord }
 
 func (w *writeCall) dropRecord() {
-	if w.session != nil && !w.needsNewSession {
+	if w.session != nil {
 		w.client.sessions.releaseSession(w.Slot, w.session)
 	}
 	w.usesRecord, w.session = false, nil
@@ -152,17 +150,15 @@ func (w *writeCall) dropRecord() {
 // AppendAttempt allows a resend only under a record, or if each command has an ID key that outlasts every attempt.
 func (w *writeCall) AppendAttempt(buffer []byte, _ bool) ([]byte, routing.Encoding) {
 	encoding := routing.Encoding{CommandCount: len(w.commands)}
-	if w.usesRecord && w.session == nil && w.needsNewSession {
-		w.session = newSession().startCall()
-	} else if w.usesRecord && w.session == nil {
-		w.session = w.client.sessions.acquireSession(w.Slot).startCall()
+	if w.usesRecord && w.session == nil {
+		w.session = w.client.sessions.acquireSession(w.Slot, w.RenewalStart).startCall()
 	}
 	hasMulti := w.form != singleCommand || w.session != nil
 	if hasMulti {
 		buffer, encoding.CommandCount = protocol.AppendCommand(buffer, "MULTI"), encoding.CommandCount+2
 	}
 	if w.session != nil {
-		buffer, encoding.CommandCount, encoding.ResendRule = w.session.appendCallCommand(buffer, w.keyspace, w.form, time.Since(w.startedAt)), encoding.CommandCount+1, routing.ResendRecorded
+		buffer, encoding.CommandCount, encoding.ResendRule = w.session.appendCallCommand(buffer, w.keyspace, w.form), encoding.CommandCount+1, routing.ResendRecorded
 	} else if canResendWithIDKeys(w.commands) {
 		encoding.ResendRule = routing.ResendOnce
 	}

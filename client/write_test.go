@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"fmt"
-	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,6 +21,8 @@ type fakeNode struct {
 	*routingtest.Node
 	client   *Client
 	attempts chan string
+	// lastStart is the CLIENT START of the last write.
+	lastStart atomic.Pointer[time.Time]
 }
 
 // startFakeNode calls getReply with the number of an attempt, from 1, and its commands on separate lines.
@@ -35,6 +36,9 @@ func startFakeNode(t *testing.T, options Options, isEarlierRelease bool, getRepl
 		if attempt += strings.Join(request.Arguments, " ") + "\n"; strings.HasPrefix(attempt, "MULTI") && request.Arguments[0] != "EXEC" {
 			pendingByAddress.Store(request.ClientAddress, attempt)
 			return "+OK\r\n"
+		}
+		if request.Arguments[0] != "PTTL" {
+			n.lastStart.Store(&request.Start)
 		}
 		n.attempts <- attempt
 		return getReply(int(attemptCount.Add(1)), attempt)
@@ -135,7 +139,8 @@ func TestLateBatchReportsAgeOfPipelineOnlyForExpiringKey(t *testing.T) {
 		for strings.HasPrefix(attempt, "PTTL") {
 			attempt = <-n.attempts
 		}
-		require.Equal(t, isExpected, regexp.MustCompile(` AGE \d{6}`).MatchString(attempt), "%s: %s", timeToLive, attempt)
+		start := n.lastStart.Load()
+		require.Equal(t, isExpected, !start.IsZero() && time.Since(*start) >= 100*time.Second, "%s: %v", timeToLive, start)
 		require.Equal(t, isExpected, !strings.Contains(attempt, sessionID), "%s: %s", timeToLive, attempt)
 	}
 }
@@ -217,12 +222,33 @@ func TestOnlyAPipelineWaivesAtomicity(t *testing.T) {
 	}
 }
 
-func TestLateAttemptStatesTheAgeOfItsCall(t *testing.T) {
-	for age, isExpected := range map[time.Duration]bool{-time.Hour: false, time.Minute: true} {
-		call := &writeCall{commands: []Command{NewDelete("a")}, session: newSession().startCall(), startedAt: time.Now().Add(-age)}
-		encoded, _ := call.AppendAttempt(nil, false)
-		require.Equal(t, isExpected, bytes.Contains(encoded, []byte("\r\nAGE\r\n")), "age %v", age)
+func TestResendStatesTheStartOfItsCall(t *testing.T) {
+	for _, write := range []Command{NewDelete("a"), NewDelete("a", "b"), NewSet("a", nil, 0)} {
+		var refusedAt time.Time
+		n := startFakeNode(t, Options{}, false, func(number int, _ string) string {
+			if number == 1 {
+				refusedAt = time.Now()
+				return "-TRYAGAIN the leader is overloaded\r\n"
+			}
+			return "*1\r\n:1\r\n"
+		})
+		_, err := n.client.RunCommand(t.Context(), write)
+		require.NoError(t, err)
+		start := n.lastStart.Load()
+		require.Equal(t, write.mayRenewKey(), !start.IsZero(), "%v", write.arguments)
+		require.True(t, start.Before(refusedAt))
 	}
+}
+
+func TestCallAvoidsSessionThatHasRunDuringItsWait(t *testing.T) {
+	var pool sessionPool
+	earlier, later, now := newSession(), newSession(), time.Now()
+	pool.releaseSession(0, earlier)
+	pool.releaseSession(0, later)
+	earlier.releasedAt = now.Add(-time.Minute)
+	require.Same(t, earlier, pool.acquireSession(0, now.Add(-renewalMargin)))
+	require.NotSame(t, later, pool.acquireSession(0, now.Add(-renewalMargin)))
+	require.Same(t, later, pool.acquireSession(0, time.Time{}))
 }
 
 func TestUnsentCallTakesNoSession(t *testing.T) {

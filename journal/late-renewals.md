@@ -15,7 +15,7 @@ For a key that is already deleted, the leader remembers its deadline for 5 to 10
 
 A refusal does not save the key, so the origin still shortens the waits that it can: a renewal in a batch becomes an ordinary write, and one whose load takes over 50 ms is sent within the reserved rate.
 
-**Resends.** The Go client resends a call for 10 s, so a renewal that was 5.8 s early [returned 0](bugs/resent-renewal-finds-no-key.md) after an outage. A late attempt now states its age, which counts as a wait.
+**Resends.** The Go client resends a call for 10 s, so a renewal that was 5.8 s early [returned 0](bugs/resent-renewal-finds-no-key.md) after an outage. A late attempt now [states its start](bugs/renewal-waits-in-client.md), which counts as a wait.
 Such an outage usually changes the leader, and a new one does not know which keys its predecessor has deleted. Refusing every absent key would fail each new counter, so the leader compares the key's version with an index from before the
 deadline: the origin's committed index, the version of the session's deduplication record, or [without one](bugs/removed-record-hides-expired-key.md) the tombstone floor. That misses a deletion whose tombstone is already purged, which takes a call of over 35 s.
 

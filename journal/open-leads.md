@@ -11,7 +11,6 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 ## Possible losses and wrong answers
 
 - A paused node that misses both a change of its site's holders and its reversal may list too few keys in a cluster client's scan (by reading).
-- Under overload and kills of voters, renewals that are sent 1.7 s early can [still reply 0](bugs/renewal-lost-behind-resends.md) if they wait in the proxy or the Go client, or if a later write overtakes their resend.
 - An import loads a CSV row that the end of the file has truncated, if it still has all its columns. examples/purchase still takes the day from the terminal.
 - Jedis and Lettuce are untested, as are libraries with TLS under faults.
 - Metadata that the hint bug of 15a9483 damaged decoded by chance in 11 of 12.9 million tries, before one further check.

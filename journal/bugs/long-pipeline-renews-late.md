@@ -5,9 +5,10 @@
 **Cause.** Each batch of a pipeline was a call with its own age.
 
 **Fix.** A batch reports the age of its pipeline, so the renewal finds its key or gets `TRYAGAIN`. Doing that for every batch was rejected by reading: after about 9 s the leader no longer knows
-why a key was deleted, and would refuse each write of a recently deleted key. So a pipeline that lasts 3 s reads the `PTTL` of its conditional writes' keys, and a batch after 4 s reports the age only if one of its keys is about to expire, or may have.
-Such a batch has a new session, because the leader dates the start of a call by the record of the session's previous one.
+why a key was deleted, and would refuse each write of a recently deleted key. So a pipeline that lasts 0.5 s reads the `PTTL` of its unsent conditional writes' keys, and a batch after 4 s reports the age only if one of its keys is about to expire, or may have.
+Such a batch has a session that has been idle since the start, because the leader dates the start of a call by the record of the session's previous one.
 
-**Test.** `TestLateBatchReportsAgeOfPipelineOnlyForExpiringKey`. It uses a new function, so only the tester's script was seen failing before.
+**Test.** `TestLateBatchReportsAgeOfPipelineOnlyForExpiringKey`. It fails if `startBatch` returns the batch's own start, as before the fix.
 
-**Cost.** One local read for each such key, in a pipeline of over 3 s outside bulk mode. The refusal concerns the whole batch. An expiration time that is set over 3 s after the start has only the protection of its batch.
+**Cost.** One local read for each such key, in a pipeline of over 0.5 s outside bulk mode. The refusal concerns the whole batch. An expiration time that is set over 0.5 s after the start has only the protection of its batch, once the pipeline is 4 s old.
+If the reads end over 1 s after the start, every absent key counts as one that may have expired.

@@ -58,7 +58,7 @@ func (v *voter) applySeals(p *proposal, records []storage.Record, when rangelog.
 	now.Latest = v.leader.getEvaluationTime(now.Latest)
 	for index := range records {
 		record := &records[index]
-		if record.ExpiresAt != 0 && (p.loadedSeals.CoversRecord(record) || v.leader.writeIndex.IsSealed(record)) {
+		if v.isSealed(p, record) {
 			now.Earliest = max(now.Earliest, record.ExpiresAt*int64(time.Millisecond))
 		}
 	}
@@ -67,6 +67,11 @@ func (v *voter) applySeals(p *proposal, records []storage.Record, when rangelog.
 		when = rangelog.Schedule{VisibleAt: now.Earliest, MaxWait: wait.Truncate(time.Millisecond) + time.Millisecond}
 	}
 	return now, when
+}
+
+// isSealed takes a record that p has loaded.
+func (v *voter) isSealed(p *proposal, record *storage.Record) bool {
+	return record.ExpiresAt != 0 && (p.loadedSeals.CoversRecord(record) || v.leader.writeIndex.IsSealed(record))
 }
 
 // rewindToArrival returns the time at which the leader evaluates p on records, before it applies the seals. If a record has

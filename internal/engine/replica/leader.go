@@ -64,7 +64,7 @@ type leaderState struct {
 	admission     policy.Admission[waitingWrite]
 	proposalBytes int64 // Of queued proposals, and of proposed entries that are not released.
 	// replacedExpirations has the expiration times of the expired records that were deleted or overwritten, for refuseLateRenewal.
-	replacedExpirations recentMap[rangelog.KeyHash, int64]
+	replacedExpirations recentMap[rangelog.KeyHash, replacedExpiration]
 	lastTransferAt      clock.Instant
 	// lastResendAt is when a resent proposal of any range last arrived. The ranges share the streams of their origins.
 	lastResendAt clock.Instant

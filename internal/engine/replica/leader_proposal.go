@@ -288,7 +288,7 @@ func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time
 	position.Index += uint64(outcome.History.ReservedCount)
 	if len(outcome.Writes) > 0 {
 		v.recordArrival(p)
-		e.recordReplacedExpirations(request, records, now)
+		v.recordReplacedExpirations(p, records, now)
 	}
 	v.leader.lastVisibleAt = max(v.leader.lastVisibleAt, when.VisibleAt)
 	return rangelog.DecodeEntry(position, v.encodeEntry(p, when, outcome))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // The server submits a refused bulk write again only if no later write of its connection and slot has taken effect (rule R5). So
@@ -41,8 +42,8 @@ func (e *Engine) decodePosition(request *command.Request, submission message.Sub
 func (op *operation) getSubmission() message.Submission {
 	var waitTime time.Duration
 	heldTime := cmp.Or(op.firstSentAt, op.replica.engine.clock.now).Sub(op.arrivedAt)
-	if max(op.waitTime, heldTime) >= command.MinReportedWait {
-		waitTime = max(op.waitTime, command.MinReportedWait)
+	if max(op.waitTime, heldTime) >= protocol.MinReportedWait {
+		waitTime = max(op.waitTime, protocol.MinReportedWait)
 	}
 	return message.Submission{
 		WaitTime: waitTime, SequenceID: op.request.Position.ID, SequenceIndex: op.request.Position.Index,

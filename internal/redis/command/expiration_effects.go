@@ -3,7 +3,6 @@ package command
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/leasekv/leasekv/internal/storage"
 )
@@ -60,17 +59,19 @@ func (r *Request) IsConditionalWrite() bool {
 	return !r.IsBlind && !r.IsReadOnly && r.kind != kindExpiry
 }
 
-// MinReportedWait is the shortest time since ArrivedAt for which a write can be refused as a late renewal.
-const MinReportedWait = 10 * time.Millisecond
-
 // CanRenewKey reports whether the request is a conditional write of one key, apart from the id-keys of ONCE, or a pipeline
 // of commands on one key each. The leader may evaluate it as of its arrival (rule R10).
 func (r *Request) CanRenewKey() bool {
 	idKeyCount := 0
 	for keyIndex := 0; r.hasOnce && keyIndex < len(r.Keys); keyIndex++ {
-		if slices.ContainsFunc(r.operations, func(o operation) bool { return o.once != nil && o.once.keyIndex == keyIndex }) {
+		if r.IsIDKey(keyIndex) {
 			idKeyCount++
 		}
 	}
 	return r.IsConditionalWrite() && (len(r.Keys)-idKeyCount == 1 || r.hasIndependentKeys)
+}
+
+// IsIDKey reports whether the key at keyIndex is the id-key of a ONCE.
+func (r *Request) IsIDKey(keyIndex int) bool {
+	return r.hasOnce && slices.ContainsFunc(r.operations, func(o operation) bool { return o.once != nil && o.once.keyIndex == keyIndex })
 }

@@ -62,7 +62,7 @@ type Request struct {
 	Priority Priority
 	// Position is not a part of the wire form.
 	Position SequencePosition
-	// ArrivedAt, unless it is zero, is a lower bound of the node's elapsed time when the write reached it. It is not a part of the wire form.
+	// ArrivedAt, unless it is zero, is a lower bound of the node's elapsed time when the write reached it, or started in its client. It is not a part of the wire form.
 	ArrivedAt clock.Instant
 	// IsUrgent lets a write pass those of other connections and slots, within a reserved rate. It is not a part of the wire form.
 	IsUrgent bool

@@ -10,8 +10,6 @@ import (
 const (
 	// MaxCallDuration bounds the time from the start of a call's first attempt to the deadline of its last.
 	MaxCallDuration = time.Minute
-	// MinReportedCallAge is the age from which an attempt may run over 5 s after the start of its call, and so needs AGE.
-	MinReportedCallAge = time.Second
 
 	// ReplyNotRetained answers the resend of a call whose record has no room for its reply.
 	ReplyNotRetained = "-UNCERTAIN the call has taken effect, but its reply was too large to retain\r\n"

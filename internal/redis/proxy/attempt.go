@@ -33,6 +33,9 @@ type attempt struct {
 	isDeferred bool
 	// followsPrefix is set while the CLIENT DEADLINE ahead of a write, or the CLIENT CLOCK ahead of a read, is unanswered.
 	followsPrefix bool
+	// followsStart is set until the reply to its CLIENT START, which follows that prefix.
+	followsStart bool
+	offset       int // The sentSize of its link before it.
 	// failure is set once the request has left its slot without a reply.
 	failure string
 }
@@ -61,8 +64,14 @@ func (l *link) sendAttempt(a *attempt) {
 }
 
 func (l *link) encodeAttempt(a *attempt) {
+	a.offset, l.sentSize = l.sentSize, l.sentSize+len(a.request.payload)
 	if a.isSent, a.sentAt, a.followsPrefix = true, time.Now(), a.request.call != nil; a.request.isWrite {
-		l.output.enqueueBytes(l.nodeClock.AppendDeadline(nil, a.writeDeadline))
+		prefix := l.nodeClock.AppendDeadline(nil, a.writeDeadline)
+		if !l.identity.IsLowPriority {
+			prefix, a.followsStart = l.starts.AppendStart(prefix, &l.nodeClock, a.request.startedAt, a.offset-l.attempts[0].offset)
+		}
+		l.sentSize += len(prefix)
+		l.output.enqueueBytes(prefix)
 	} else if a.followsPrefix {
 		l.output.enqueueBytes(l.node.AppendClockBound(nil))
 	}
@@ -79,7 +88,7 @@ func (s *session) handleReply(l *link, reply []byte) (isExpected bool) {
 	a := l.attempts[0]
 	if protocol.ClassifyReply(reply) == protocol.Unauthenticated {
 		s.handleRemovedLogin()
-		if l.isRejected = true; a.isClockRequest || a.isOriginRequest || a.followsPrefix {
+		if l.isRejected = true; a.isClockRequest || a.isOriginRequest || a.followsPrefix || a.followsStart {
 			l.removalReply = reply
 		}
 	}
@@ -91,6 +100,8 @@ func (s *session) handleReply(l *link, reply []byte) (isExpected bool) {
 		if a.followsPrefix = false; a.request.isWrite {
 			l.recordNodeClock(reply, a.sentAt)
 		}
+	case a.followsStart:
+		a.followsStart = false
 	case a.skippedCount < a.request.skippedCount:
 		if a.skippedCount++; a.firstError == nil && protocol.IsErrorReply(reply) {
 			a.firstError = reply

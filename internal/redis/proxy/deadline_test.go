@@ -226,3 +226,19 @@ func TestLongWaitForAReadCountsTowardTheTimeoutOfALaterWrite(t *testing.T) {
 		})
 	}
 }
+
+func TestWriteThatHasWaitedStatesItsStart(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	c.nodes[0].hasDeadlines.Store(true)
+	client := c.connectClient("GET bar", "PERSIST bar")
+	read := c.nodes[0].expectCommands("GET bar")
+	time.Sleep(2 * protocol.MinReportedWait)
+	answeredAt := time.Now()
+	read.sendReplies("$-1")
+	renewal := c.nodes[0].expectCommands("PERSIST bar")
+	renewal.sendReplies(":1")
+	client.expectReplies("$-1", ":1")
+	require.WithinRange(t, renewal.start, answeredAt.Add(-testTimeout), answeredAt)
+	client.sendCommands("CLIENT START 1")
+	client.expectReplies("-ERR CLIENT START is not available")
+}

@@ -29,8 +29,8 @@ const testTimeout = time.Minute
 type receivedCommand struct {
 	text       string
 	connection net.Conn
-	// deadline is that of the connection's last CLIENT DEADLINE.
-	deadline time.Time
+	// These are the connection's last CLIENT DEADLINE and CLIENT START, or zero.
+	deadline, start time.Time
 	// priority is that of the connection's handshake.
 	priority          string
 	followsClockBound bool
@@ -42,7 +42,7 @@ func (r receivedCommand) sendReplies(lines ...string) {
 
 func encodeLines(lines ...string) []byte { return []byte(strings.Join(lines, "\r\n") + "\r\n") }
 
-// fakeNode answers the handshake, HELLO, CLIENT CLOCK, the query CLIENT PRIORITY, CLIENT DEADLINE and CLUSTER ROUTES itself.
+// fakeNode answers the handshake, HELLO, CLIENT CLOCK, the query CLIENT PRIORITY, CLIENT DEADLINE, CLIENT START and CLUSTER ROUTES itself.
 type fakeNode struct {
 	t        testing.TB
 	listener net.Listener
@@ -97,13 +97,14 @@ func (n *fakeNode) serveConnection(socket net.Conn) {
 	defer connection.Close()
 	reader, parsed := protocol.Reader{Source: connection}, protocol.Reply{}
 	clockOrigin, deadline, userName := time.Now().Add(-time.Hour), time.Time{}, ""
+	var start time.Time
 	isInHandshake, hasClockBound, priority := true, false, ""
 	for reader.ReadReply(&parsed) == nil {
 		var words []string
 		for _, element := range parsed.Elements {
 			words = append(words, string(element.Data))
 		}
-		switch received, routes := (receivedCommand{strings.Join(words, " "), connection, deadline, priority, hasClockBound}), n.routes.Load(); {
+		switch received, routes := (receivedCommand{strings.Join(words, " "), connection, deadline, start, priority, hasClockBound}), n.routes.Load(); {
 		case n.isLoginRefused.Load() && words[0] == "AUTH":
 			connection.queueReply(encodeLines("-CLUSTERDOWN a majority of the voters is unreachable"))
 		case n.isLoginRefused.Load():
@@ -138,6 +139,12 @@ func (n *fakeNode) serveConnection(socket net.Conn) {
 			duration, _ := time.ParseDuration(words[2] + "ms")
 			deadline = clockOrigin.Add(duration)
 			connection.queueReply(encodeLines("*2", fmt.Sprint(":", time.Since(clockOrigin).Milliseconds()), ":0")) // The proxy must wait for deadlines before cluster version 8 too.
+		case strings.HasPrefix(received.text, "CLIENT START"):
+			duration, _ := time.ParseDuration(words[2] + "ms")
+			if start = clockOrigin.Add(duration); duration == 0 {
+				start = time.Time{}
+			}
+			connection.queueReply(encodeLines("-ERR unknown subcommand")) // As in release ef148fdb.
 		case strings.HasPrefix(received.text, "CLIENT DEADLINE"):
 			connection.queueReply(encodeLines("-ERR unknown subcommand"))
 		case words[0] == "CLUSTER" && n.removedUser.Load() != nil && (userName == "" || *n.removedUser.Load() == userName):

@@ -52,6 +52,8 @@ type link struct {
 	isEstablished, isExpired bool
 	unsentCount              int
 	nodeClock                routing.DeadlineClock
+	starts                   routing.StartReporter
+	sentSize                 int
 }
 
 func (l *link) recordProgress() { l.progressTime.Store(int64(time.Since(l.createdAt))) }

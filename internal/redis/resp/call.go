@@ -3,7 +3,6 @@ package resp
 import (
 	"fmt"
 	"math"
-	"time"
 
 	"github.com/leasekv/leasekv/internal/base/keyvalue"
 	"github.com/leasekv/leasekv/internal/cluster/security"
@@ -12,7 +11,7 @@ import (
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
-// "CLIENT CALL session sequence nonce keyspace [PIPELINE] [AGE milliseconds]" directly follows MULTI, and gives the transaction a deduplication record.
+// "CLIENT CALL session sequence nonce keyspace [PIPELINE]" directly follows MULTI, and gives the transaction a deduplication record.
 // Earlier releases refuse CLIENT there, and so abort the transaction instead of running it without the record.
 
 const (
@@ -56,9 +55,11 @@ func (c *connection) declareCall(arguments [][]byte) error {
 	if len(arguments) < callArgumentCount {
 		return command.NewArityError("client|call")
 	}
-	isPipeline, age, err := parseCallOptions(arguments[callArgumentCount:])
-	if err != nil {
-		return err
+	options := arguments[callArgumentCount:]
+	for _, option := range options {
+		if command.NormalizeOption(option) != "PIPELINE" {
+			return fmt.Errorf("ERR option is '%.128s', expected PIPELINE", option)
+		}
 	}
 	if size := len(arguments[2]); size < minSessionIDSize || size > maxSessionIDSize {
 		return fmt.Errorf("ERR session has %d bytes, expected %d to %d random ones", size, minSessionIDSize, maxSessionIDSize)
@@ -77,38 +78,9 @@ func (c *connection) declareCall(arguments [][]byte) error {
 	if c.pipeline.clientDeadline == 0 {
 		return fmt.Errorf("ERR CLIENT CALL needs a CLIENT DEADLINE, at most %v after the call's first attempt", protocol.MaxCallDuration)
 	}
-	c.transaction.clientWait = getClientWait(age)
 	c.transaction.call = &command.Call{
 		RecordKey: keyvalue.NewDeduplicationKey(c.getUserName(), arguments[2]), Sequence: numbers[0], Nonce: numbers[1], Keyspace: topology.KeyspaceID(numbers[2]),
-		IsPipeline: isPipeline,
+		IsPipeline: len(options) > 0,
 	}
 	return c.acknowledgeCommand(arguments)
-}
-
-func parseCallOptions(options [][]byte) (isPipeline bool, age time.Duration, _ error) {
-	for ; len(options) > 0; options = options[1:] {
-		switch option := command.NormalizeOption(options[0]); {
-		case option == "PIPELINE":
-			isPipeline = true
-		case option == "AGE" && len(options) > 1:
-			options = options[1:]
-			milliseconds, err := command.ParseInteger(options[0])
-			if err != nil || milliseconds < 0 || milliseconds > maxDeadlineMilliseconds {
-				return false, 0, fmt.Errorf("ERR age is '%.128s', expected 0 to %d milliseconds", options[0], maxDeadlineMilliseconds)
-			}
-			age = time.Duration(milliseconds) * time.Millisecond
-		default:
-			return false, 0, fmt.Errorf("ERR option is '%.128s', expected PIPELINE, or AGE and milliseconds", options[0])
-		}
-	}
-	return isPipeline, age, nil
-}
-
-// getClientWait returns the part of a call's age that counts as a wait before its arrival. A renewal that is 5 s early must find its key or
-// fail, which the timeout of a first attempt ensures. So the first AnswerTimeout does not count: a failover would then fail more writes.
-func getClientWait(age time.Duration) time.Duration {
-	if age < protocol.MinReportedCallAge {
-		return 0
-	}
-	return max(age-protocol.AnswerTimeout, command.MinReportedWait)
 }

@@ -47,6 +47,17 @@ func (c *connection) setClientDeadline(deadline clock.Instant) {
 	c.socket.arrivals.SetClientDeadline(deadline != 0)
 }
 
+// handleClientStart sets the node's elapsed time at which the connection's next writes have started in their client, which may
+// precede the start of the node. It affects only the refusal of late renewals.
+func (c *connection) handleClientStart(arguments [][]byte) error {
+	milliseconds, err := command.ParseInteger(arguments[2])
+	if err != nil || milliseconds < -maxDeadlineMilliseconds || milliseconds > maxDeadlineMilliseconds {
+		return fmt.Errorf("ERR start is '%.128s', expected %d to %d milliseconds", arguments[2], -maxDeadlineMilliseconds, maxDeadlineMilliseconds)
+	}
+	c.pipeline.clientStart = clock.Instant(time.Duration(milliseconds) * time.Millisecond)
+	return c.acknowledgeCommand(arguments)
+}
+
 // commandDeadline is fixed when a command is read. Neither a wait nor a resubmission changes it.
 type commandDeadline struct {
 	answerAt time.Time
@@ -98,8 +109,8 @@ func (c *connection) computeDeadline(isWrite bool) commandDeadline {
 	}
 	now := c.server.backend.ReadElapsedTime() // A pause before the next reading makes the deadline earlier.
 	d.acceptBy = min(max(now.Add(time.Until(d.answerAt)-deadlineMargin), 1), d.clientDeadline)
-	if d.arrivedAt = now.Add(-time.Since(startedAt)); c.transaction != nil {
-		d.arrivedAt = d.arrivedAt.Add(-c.transaction.clientWait)
+	if d.arrivedAt = now.Add(-time.Since(startedAt)); c.pipeline.clientStart != 0 {
+		d.arrivedAt = min(d.arrivedAt, c.pipeline.clientStart)
 	}
 	d.sampledAt = cmp.Or(clock.Instant(c.pipeline.firstDeadlineSample.Load()), now)
 	return d

@@ -138,7 +138,7 @@ func isNonBlocking(spec *command.Spec, arguments [][]byte) bool {
 	case "ping", "echo", "multi", "exec":
 		return true
 	case "client":
-		return bytes.EqualFold(arguments[1], []byte("clock")) || bytes.EqualFold(arguments[1], []byte("deadline"))
+		return bytes.EqualFold(arguments[1], []byte("clock")) || bytes.EqualFold(arguments[1], []byte("deadline")) || bytes.EqualFold(arguments[1], []byte("start"))
 	default:
 		return false
 	}

@@ -84,8 +84,8 @@ type pipeline struct {
 	batch *task
 	// clockBound is the clock.Instant of CLIENT CLOCK, or zero if the clock had reached it.
 	clockBound atomic.Int64
-	// clientDeadline is set by CLIENT DEADLINE, or zero. It belongs to the connection's goroutine.
-	clientDeadline clock.Instant
+	// These are set by CLIENT DEADLINE and CLIENT START, or zero. They belong to the connection's goroutine.
+	clientDeadline, clientStart clock.Instant
 	// firstDeadlineSample is the clock.Instant in the first reply to CLIENT DEADLINE, or zero.
 	firstDeadlineSample atomic.Int64
 }

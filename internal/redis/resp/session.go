@@ -64,6 +64,7 @@ var clientSubcommands = subcommands{
 	"CLOCK":    {-2, (*connection).handleClientClock},
 	"ORIGIN":   {4, (*connection).handleClientOrigin},
 	"DEADLINE": {3, (*connection).handleClientDeadline},
+	"START":    {3, (*connection).handleClientStart},
 	"PRIORITY": {-2, (*connection).handleClientPriority},
 	// The server evicts neither keys nor clients, so these have nothing to turn off.
 	"NO-EVICT": {3, (*connection).acknowledgeCommand},
@@ -171,6 +172,7 @@ func (c *connection) handleReset([][]byte) error {
 	c.resetSession()
 	c.resetAccess()
 	c.setClientDeadline(0)
+	c.pipeline.clientStart = 0
 	c.pipeline.clockBound.Store(0)
 	c.output = command.AppendStatus(c.output, "RESET")
 	return nil

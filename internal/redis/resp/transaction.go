@@ -21,7 +21,6 @@ const FailedWatchDelay = 100 * time.Millisecond
 type transaction struct {
 	commands   [][][]byte
 	call       *command.Call // Nil without CLIENT CALL.
-	clientWait time.Duration // See getClientWait.
 	size       TransactionSize
 	memorySize int
 	isAborted  bool

@@ -141,19 +141,24 @@ func TestBulkModeHasOneWriteOfASlotInProgressBeforeVersion10(t *testing.T) {
 	client.expectReplies("+OK", "+PONG", "+OK", "+PONG", "+OK", "+OK")
 }
 
-func TestAgeOfACallPrecedesItsArrival(t *testing.T) {
+func TestClientStartPrecedesArrivalOfWrites(t *testing.T) {
 	const call = "CLIENT CALL 0123456789abcdef 1 1 0 "
 	site := startSite(t, Options{AnswerTimeout: testTimeout})
 	client := site.dialServer(t, 0)
 	client.runScript("CLIENT DEADLINE 7200000 => [:3600000 :1]")
-	for options, expected := range map[string]string{"AGE": "option is 'AGE'", "AGE -1": "age is '-1'", "ATOMIC": "option is 'ATOMIC'"} {
-		client.sendCommands("MULTI", call+options, "DISCARD")
-		client.expectReplies("+OK", "-ERR "+expected+"...", "+OK")
-	}
+	client.sendCommands("MULTI", call+"ATOMIC", "DISCARD", "CLIENT START now", "CLIENT START -9000000000000")
+	client.expectReplies("+OK", "-ERR option is 'ATOMIC'...", "+OK", "-ERR start is 'now'...", "-ERR start is '-9000000000000'...")
 	site.holdRequests()
-	client.sendCommands("MULTI", call+"PIPELINE AGE 60000", "PERSIST {a}1", "PERSIST {a}2", "EXEC")
-	renewal := site.takeRequests(t, 1)[0]
-	renewal.done([]byte(protocol.ReplyLateRenewal), false)
-	require.True(t, renewal.request.CanRenewKey())
-	require.LessOrEqual(t, renewal.request.ArrivedAt, testElapsedTime.Add(protocol.AnswerTimeout-time.Minute))
+	takeArrival := func(commands ...string) time.Duration {
+		client.sendCommands(commands...)
+		renewal := site.takeRequests(t, 1)[0]
+		renewal.done([]byte(protocol.ReplyLateRenewal), false)
+		require.True(t, renewal.request.CanRenewKey())
+		return time.Duration(renewal.request.ArrivedAt)
+	}
+	require.Equal(t, time.Second, takeArrival("CLIENT START 1000", "MULTI", call+"PIPELINE", "PERSIST {a}1", "PERSIST {a}2", "EXEC"))
+	require.Equal(t, time.Second, takeArrival("PERSIST b"))
+	require.Equal(t, -time.Second, takeArrival("CLIENT START -1000", "PERSIST c"))
+	require.Greater(t, takeArrival("RESET", "PERSIST d"), time.Second)
+	require.LessOrEqual(t, takeArrival("CLIENT START 7200000", "PERSIST e"), time.Duration(testElapsedTime))
 }

@@ -62,6 +62,8 @@ type Write struct {
 	// Deadline is the time from which no leader accepts the write. With the zero value, attempts continue until StopWrite.
 	Deadline  time.Time
 	Operation Operation
+	// RenewalStart, unless it is zero, is the time from which the nodes protect the write's renewals.
+	RenewalStart time.Time
 	// IsUrgent gives the write a link that carries no ordinary ones, and exempts it from the retry budget.
 	IsUrgent bool
 	// Reservation, if not nil, carries the only attempt.
@@ -95,10 +97,11 @@ const (
 // writeAttempt is a Write at one node. It is abandoned once it differs from write.attempt.
 type writeAttempt struct {
 	write *Write
-	// The other fields are zero until it is sent. followsDeadline is set if a CLIENT DEADLINE precedes it.
+	// The other fields are zero until it is sent. A CLIENT DEADLINE and a CLIENT START may precede it, in that order.
 	Encoding
-	sentAt, deadline instant
-	followsDeadline  bool
+	sentAt, deadline              instant
+	followsDeadline, followsStart bool
+	offset                        int // The sentSize of its link before it.
 }
 
 func (a *writeAttempt) isAwaited() bool { return a.write.attempt == a }

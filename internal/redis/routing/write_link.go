@@ -30,6 +30,8 @@ type writeLink struct {
 	clock                   DeadlineClock
 	// nodeDeadline is the argument of the last CLIENT DEADLINE.
 	nodeDeadline int64
+	starts       StartReporter
+	sentSize     int
 	// progressAt is the time of the last reply, or of the last attempt that found inFlight empty.
 	progressAt instant
 	// batchDueAt is when queue is to be sent, or zero if it is no batch.
@@ -157,16 +159,18 @@ func (l *writeLink) encodeAttempts(buffer []byte) []byte {
 			continue
 		}
 		a.sentAt, a.deadline = now, min(now+options.AttemptLifetime, a.write.getDeadline())
+		if a.offset, l.inFlight = l.sentSize+len(buffer), append(l.inFlight, a); len(l.inFlight) == 1 {
+			l.progressAt = now
+		}
 		if nodeDeadline := l.clock.convertDeadline(a.deadline); nodeDeadline != l.nodeDeadline {
 			a.followsDeadline, l.nodeDeadline = true, nodeDeadline
 			buffer = appendNodeDeadline(buffer, nodeDeadline)
 		}
+		buffer, a.followsStart = l.starts.AppendStart(buffer, &l.clock, a.write.RenewalStart, a.offset-l.inFlight[0].offset)
 		buffer, a.Encoding = a.write.Operation.AppendAttempt(buffer, a.write.mayHaveRun)
 		a.write.isDeduplicated = a.ResendRule.isDeduplicated()
-		if l.inFlight = append(l.inFlight, a); len(l.inFlight) == 1 {
-			l.progressAt = now
-		}
 	}
+	l.sentSize += len(buffer)
 	return buffer
 }
 
@@ -178,6 +182,9 @@ func (l *writeLink) receiveReply(c *connection) error {
 	}
 	a, err := l.startReplies(reply)
 	if err == nil && a.followsDeadline {
+		reply, err = c.reader.ReadEncodedReply()
+	}
+	if err == nil && a.followsStart {
 		reply, err = c.reader.ReadEncodedReply()
 	}
 	if err == nil && a.CommandCount > 1 {

@@ -87,6 +87,8 @@ var renewalScenarios = []scenario{
 		s.requireReply(s.startTemplate(5, "SET key id NX"), nullReply)
 		s.requireReply(renewal, "+OK\r\n")
 	}},
+	{"overtaken-renewal-is-refused", 3, 2, useScheduledWrites, func(s *simulation) { s.runOvertakenRenewal("SET {lock}:other 1") }},
+	{"renewal-overtaken-on-its-key-is-refused", 3, 2, useScheduledWrites, func(s *simulation) { s.runOvertakenRenewal("SET lock next NX") }},
 	{"pipeline-of-renewals-survives-slow-election", 3, 1, useScheduledWrites, func(s *simulation) {
 		s.runUntilLockMargin(3 * time.Second)
 		s.submitLine(1, command.UnpipelinedPriority, "SET {lock}:owner 1 PX 60000")
@@ -109,6 +111,15 @@ var renewalScenarios = []scenario{
 		s.requireRawReplies([]*string{
 			submitAttempt("late", "PERSIST lock"), submitAttempt("absent", "INCR {lock}:count"), submitAttempt("recorded", "EXPIRE lock 1000 LT"),
 		}, protocol.ReplyLateRenewal, "*1\r\n:1\r\n", "*1\r\n:0\r\n")
+	}},
+	{"late-attempt-under-once-gets-stored-reply", 3, 1, useScheduledWrites, func(s *simulation) {
+		const line = "ONCE {lock}:id 60 EXPIRE lock 1000 LT"
+		s.runUntilLockMargin(3 * time.Second)
+		request, err := command.Parse(2, bytes.Fields([]byte(line)))
+		s.requireNoError(err)
+		request.ArrivedAt = s.getNode(4).process.ReadFast().Elapsed
+		s.requireRawReplies([]*string{s.submitLine(4, command.PipelinedPriority, line)}, "*1\r\n:0\r\n")
+		s.requireRawReplies([]*string{s.submitRequest(4, request, command.PipelinedPriority)}, "*1\r\n:0\r\n")
 	}},
 	{"record-is-removed-during-resent-renewal", 3, 1, useScheduledWrites, func(s *simulation) {
 		for _, sessionID := range []string{"late", "absent"} {
@@ -227,6 +238,20 @@ func (s *simulation) runUntilLockMargin(margin time.Duration) {
 	s.runFor(deadline - margin - s.now)
 }
 
+// runOvertakenRenewal loses a renewal until the election of a leader that has laterWrite, which begins after the deadline.
+func (s *simulation) runOvertakenRenewal(laterWrite string) {
+	s.runUntilLockMargin(renewalMargin)
+	s.crashNode(s.getNode(1))
+	s.stallMessages(1500*time.Millisecond, allNodes, allNodes, transport.RaftChannel)
+	s.dropMessages(nodeIDs{4}, allNodes, transport.RequestChannel)
+	renewal := s.submitLine(4, command.UnpipelinedPriority, "SET lock owner IFEQ owner PX 60000")
+	s.runFor(renewalMargin + 100*time.Millisecond)
+	later := s.submitLine(5, command.UnpipelinedPriority, laterWrite)
+	s.runUntil(func() bool { return isLeader(s.getNode(2)) || isLeader(s.getNode(3)) })
+	s.healLinks()
+	s.requireRawReplies([]*string{later, renewal}, "+OK\r\n", protocol.ReplyLateRenewal)
+}
+
 // submitAttempt gives node 4 an attempt of a call that started at startedAt.
 func (s *simulation) submitAttempt(sessionID string, sequence uint64, startedAt clock.Instant, line string) *string {
 	call := &command.Call{RecordKey: keyvalue.NewDeduplicationKey("", []byte(sessionID)), Sequence: sequence}
@@ -322,8 +347,8 @@ func (s *simulation) runRenewalQueuedPastDeadline() {
 	s.requireReply(s.startTemplate(4, "PERSIST key"), formatInteger(1))
 }
 
-// runRenewalBehindLaterWrite loses a renewal until the log has a write that began after the deadline. checkRenewals then
-// requires that the renewal has found no key.
+// runRenewalBehindLaterWrite loses a renewal until the log has a write that began after the deadline. The renewal must
+// then have no effect.
 func (s *simulation) runRenewalBehindLaterWrite(isLeaderReplaced bool) {
 	const lossDuration = 2500 * time.Millisecond
 	s.runUntilRenewalTime()
@@ -333,5 +358,5 @@ func (s *simulation) runRenewalBehindLaterWrite(isLeaderReplaced bool) {
 	if isLeaderReplaced {
 		s.schedule(lossDuration-100*time.Millisecond, func() { s.crashNode(s.getNode(1)) })
 	}
-	s.runTemplate(4, "SET key id XX")
+	s.requireReply(s.startTemplate(4, "SET key id XX"), protocol.ReplyLateRenewal)
 }

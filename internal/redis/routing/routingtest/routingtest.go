@@ -35,8 +35,8 @@ type Request struct {
 	Arguments     []string
 	UserName      string
 	IsLowPriority bool
-	// Deadline and ClockBound are the local times at which the node's clock has the last such argument, or zero.
-	Deadline, ClockBound time.Time
+	// Deadline, Start and ClockBound are the local times at which the node's clock has the last such argument, or zero.
+	Deadline, Start, ClockBound time.Time
 }
 
 // Handler returns an encoded reply. The calls for different connections overlap.
@@ -48,7 +48,7 @@ type Node struct {
 	Listener   net.Listener
 	// Pause delays every command while it is locked.
 	Pause sync.RWMutex
-	// IsEarlierRelease removes CLIENT CLOCK, the query CLIENT CALL and CLUSTER MEMBERS. IgnoresDeadlines is for a cluster version before 8.
+	// IsEarlierRelease removes CLIENT CLOCK, CLIENT START, the query CLIENT CALL and CLUSTER MEMBERS. IgnoresDeadlines is for a cluster version before 8.
 	IsEarlierRelease, IgnoresDeadlines atomic.Bool
 	// ClockLag is the time.Duration for which the node's clock has stood still.
 	ClockLag        atomic.Int64
@@ -159,7 +159,7 @@ func (c *Cluster) runCommand(request *Request) string {
 		return "-WRONGPASS invalid username-password pair\r\n"
 	case arguments[0] == "AUTH":
 		request.UserName = arguments[1]
-	case n.IsEarlierRelease.Load() && (name == "CLIENT CLOCK" || name == "CLUSTER MEMBERS" || name == "CLIENT CALL" && len(arguments) == 2):
+	case n.IsEarlierRelease.Load() && (name == "CLIENT CLOCK" || name == "CLIENT START" || name == "CLUSTER MEMBERS" || name == "CLIENT CALL" && len(arguments) == 2):
 		return "-ERR unknown subcommand\r\n"
 	case name == "CLIENT CALL" && len(arguments) == 2:
 		return fmt.Sprintf("*2\r\n:%d\r\n:0\r\n", topology.LatestClusterVersion)
@@ -175,6 +175,10 @@ func (c *Cluster) runCommand(request *Request) string {
 	case name == "CLIENT DEADLINE":
 		request.Deadline = origin.Add(time.Duration(number) * time.Millisecond)
 		return fmt.Sprintf("*2\r\n:%d\r\n:1\r\n", time.Since(origin).Milliseconds())
+	case name == "CLIENT START" && number == 0:
+		request.Start = time.Time{}
+	case name == "CLIENT START":
+		request.Start = origin.Add(time.Duration(number) * time.Millisecond)
 	case arguments[0] == "CLUSTER" && c.RequiresLogin.Load() && request.UserName == "":
 		return "-NOAUTH Authentication required.\r\n"
 	case name == "CLUSTER MEMBERS":

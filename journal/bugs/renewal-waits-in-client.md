@@ -1,0 +1,23 @@
+# A timely renewal replied 0 after a wait in the proxy or the Go client
+
+**Found by** an independent test under overload ([its five causes](renewal-lost-behind-resends.md)).
+
+**Symptom.** A renewal that was sent 1.7 s early replied 0, where the same wait at a node gives `TRYAGAIN`.
+
+**Cause.** The proxy did not report its waits. The Go client did so only under a deduplication record and from 1 s on, and nodes ignored the first 4 s.
+
+**Fix.** Both send `CLIENT START` with the start of a write on the node's clock, which replaces the option `AGE` of `CLIENT CALL`. The node takes it for the arrival of the write in its connection.
+
+| Option | Why not |
+|---|---|
+| An argument of `CLIENT DEADLINE` | The previous release would refuse the deadline. It also refuses the new command, but that reply can be ignored |
+| An age instead of a time | It misses the wait behind a full socket, which follows the encoding |
+| The time before every write | Its conversion is a lower bound, so most writes would count as having waited, and a failover could fail them. It is sent after a wait of 10 ms, or behind 32 KiB of unanswered commands |
+
+Two parts follow from it. A call takes a session that has been idle since half a second after its start, because the leader dates the start by that session's record.
+And the leader refuses neither for the id-key of `ONCE` nor a stored reply of it, so the Go client is also protected before cluster version 10, at upgraded nodes.
+
+**Tests.** `TestWriteThatHasWaitedStatesItsStart`, `TestResendStatesTheStartOfItsCall`, `TestCallAvoidsSessionThatHasRunDuringItsWait`, `TestClientStartPrecedesArrivalOfWrites`, and the scenario `late-attempt-under-once-gets-stored-reply` with a mutation.
+
+**Cost.** At most one more command for each such write. A conditional write of a recently deleted key is refused if it has waited for over 1 s during a change of leader; for the Go client that took 5 s.
+Through the proxy, that holds for any absent key of a range that has purged a tombstone, as after such a wait at a node.
