@@ -16,11 +16,15 @@ import (
 
 // RunCommand runs one command. Its error is also in the Result.
 func (c *Client) RunCommand(ctx context.Context, command Command) (Result, error) {
+	var startedAt time.Time
+	if command.kind == kindUnresolved { // resolveCommand may wait for a node.
+		startedAt = time.Now()
+	}
 	command, err := c.resolveCommand(ctx, command)
 	if err != nil {
 		return Result{Err: err}, err
 	}
-	results, err := c.runBatch(ctx, []Command{command}, time.Time{})
+	results, err := c.runBatch(ctx, []Command{command}, startedAt)
 	if err != nil {
 		return Result{Err: err}, err
 	}

@@ -152,16 +152,16 @@ func findRepeatedWrite(commands []Command) int {
 
 // runBatch sends several commands with a write as a transaction. They then have one outcome, so that a repeated attempt
 // cannot change their order.
-func (c *Client) runBatch(ctx context.Context, commands []Command, pipelineStart time.Time) ([]Result, error) {
+func (c *Client) runBatch(ctx context.Context, commands []Command, startedAt time.Time) ([]Result, error) {
 	switch {
 	case !slices.ContainsFunc(commands, Command.isWrite):
 		return c.runReads(ctx, getSharedSlot(commands), commands)
 	case len(commands) > 1 && !c.identity.IsLowPriority && findRepeatedWrite(commands) < len(commands):
-		return c.runWriteTransaction(ctx, commands, repeatingCommands, nil, pipelineStart)
+		return c.runWriteTransaction(ctx, commands, repeatingCommands, nil, startedAt)
 	case len(commands) > 1:
-		return c.runWriteTransaction(ctx, commands, pipelinedCommands, nil, pipelineStart)
+		return c.runWriteTransaction(ctx, commands, pipelinedCommands, nil, startedAt)
 	default:
-		result, err := c.runWrite(ctx, commands, singleCommand, nil, pipelineStart)
+		result, err := c.runWrite(ctx, commands, singleCommand, nil, startedAt)
 		return []Result{result}, err
 	}
 }

@@ -14,7 +14,7 @@ import (
 // The results are nil if the transaction as a whole was refused or is uncertain. As in Redis, a command that fails when it
 // runs, such as an increment of text, does not undo the others. The error then wraps neither ErrRefused nor ErrUncertain.
 func (c *Client) RunTransaction(ctx context.Context, commands ...Command) ([]Result, error) {
-	return c.runTransaction(ctx, commands, Command{}, nil)
+	return c.runTransaction(ctx, commands, Command{}, nil, time.Now())
 }
 
 // RunWatchedTransaction calls prepare, which typically reads keys. It then runs the commands that prepare returns as a
@@ -30,6 +30,7 @@ func (c *Client) RunWatchedTransaction(ctx context.Context, keys []string, prepa
 }
 
 func (c *Client) watchAndRun(ctx context.Context, keys []string, prepare func() ([]Command, error)) (results []Result, err error) {
+	startedAt := time.Now()
 	watch, err := c.resolveCommand(ctx, newKeysCommand(kindRead, "WATCH", keys))
 	if err != nil {
 		return nil, err
@@ -45,13 +46,13 @@ func (c *Client) watchAndRun(ctx context.Context, keys []string, prepare func() 
 	if err != nil {
 		return nil, err
 	}
-	results, err = c.runTransaction(ctx, commands, watch, reservation)
+	results, err = c.runTransaction(ctx, commands, watch, reservation, startedAt)
 	isExecuted = results != nil || errors.Is(err, ErrConflict)
 	return results, err
 }
 
 // runTransaction takes the WATCH that has preceded it on reservation, if that is not nil.
-func (c *Client) runTransaction(ctx context.Context, commands []Command, watch Command, reservation *routing.Reservation) (results []Result, err error) {
+func (c *Client) runTransaction(ctx context.Context, commands []Command, watch Command, reservation *routing.Reservation, startedAt time.Time) (results []Result, err error) {
 	commands = slices.Clone(commands)
 	for index := range commands {
 		if commands[index], err = c.resolveCommand(ctx, commands[index]); err != nil {
@@ -66,7 +67,7 @@ func (c *Client) runTransaction(ctx context.Context, commands []Command, watch C
 	case reservation == nil && !slices.ContainsFunc(commands, Command.isWrite):
 		results, err = c.runReadTransaction(ctx, commands)
 	default:
-		results, err = c.runWriteTransaction(ctx, commands, atomicCommands, reservation, time.Time{})
+		results, err = c.runWriteTransaction(ctx, commands, atomicCommands, reservation, startedAt)
 	}
 	if err != nil {
 		return nil, err
@@ -74,8 +75,8 @@ func (c *Client) runTransaction(ctx context.Context, commands []Command, watch C
 	return results, summarizeFailures(results)
 }
 
-func (c *Client) runWriteTransaction(ctx context.Context, commands []Command, form writeForm, reservation *routing.Reservation, pipelineStart time.Time) ([]Result, error) {
-	result, err := c.runWrite(ctx, commands, form, reservation, pipelineStart)
+func (c *Client) runWriteTransaction(ctx context.Context, commands []Command, form writeForm, reservation *routing.Reservation, startedAt time.Time) ([]Result, error) {
+	result, err := c.runWrite(ctx, commands, form, reservation, startedAt)
 	if result.IsNull {
 		return nil, newRefusal(ErrConflict)
 	}

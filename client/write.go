@@ -64,8 +64,8 @@ type writeCall struct {
 	done                              chan error
 }
 
-// runWrite sends resolved commands. With singleCommand, there is only one. Their age counts from pipelineStart, unless that is zero.
-func (c *Client) runWrite(ctx context.Context, commands []Command, form writeForm, reservation *routing.Reservation, pipelineStart time.Time) (Result, error) {
+// runWrite sends resolved commands. With singleCommand, there is only one. Their age counts from startedAt, unless that is zero.
+func (c *Client) runWrite(ctx context.Context, commands []Command, form writeForm, reservation *routing.Reservation, startedAt time.Time) (Result, error) {
 	if err := ctx.Err(); err != nil {
 		return Result{}, newRefusal(err)
 	}
@@ -80,7 +80,7 @@ func (c *Client) runWrite(ctx context.Context, commands []Command, form writeFor
 	}
 	call.Write = routing.Write{Identity: c.identity, Slot: getSharedSlot(commands), Deadline: now.Add(timeout), Operation: call, Reservation: reservation}
 	if !c.identity.IsLowPriority && slices.ContainsFunc(commands, Command.mayRenewKey) {
-		call.RenewalStart = cmp.Or(pipelineStart, now)
+		call.RenewalStart = cmp.Or(startedAt, now)
 	}
 	if c.refreshRecordSupport(ctx, call.Slot); ctx.Err() != nil {
 		return Result{}, newRefusal(ctx.Err())

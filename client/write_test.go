@@ -240,6 +240,26 @@ func TestResendStatesTheStartOfItsCall(t *testing.T) {
 	}
 }
 
+func TestStartOfACallPrecedesTheQueryOfItsCommand(t *testing.T) {
+	persist := NewCommand("PERSIST", "k")
+	for name, runCall := range map[string]func(*Client) error{
+		"command":     func(c *Client) error { _, err := c.RunCommand(t.Context(), persist); return err },
+		"transaction": func(c *Client) error { _, err := c.RunTransaction(t.Context(), persist); return err },
+	} {
+		var queriedAt atomic.Pointer[time.Time]
+		n := startFakeNode(t, Options{}, false, func(_ int, attempt string) string {
+			if !strings.HasPrefix(attempt, "COMMAND") {
+				return "*1\r\n:1\r\n"
+			}
+			queriedAt.CompareAndSwap(nil, new(time.Now()))
+			time.Sleep(2 * protocol.MinReportedWait)
+			return "*1\r\n*6\r\n+persist\r\n:2\r\n*1\r\n+write\r\n:1\r\n:1\r\n:1\r\n"
+		})
+		require.NoError(t, runCall(n.client), name)
+		require.WithinRange(t, *n.lastStart.Load(), queriedAt.Load().Add(-time.Hour), *queriedAt.Load(), name)
+	}
+}
+
 func TestCallAvoidsSessionThatHasRunDuringItsWait(t *testing.T) {
 	var pool sessionPool
 	earlier, later, now := newSession(), newSession(), time.Now()

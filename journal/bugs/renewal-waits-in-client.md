@@ -17,7 +17,9 @@
 Two parts follow from it. A call takes a session that has been idle since half a second after its start, because the leader dates the start by that session's record.
 And the leader refuses neither for the id-key of `ONCE` nor a stored reply of it, so the Go client is also protected before cluster version 10, at upgraded nodes.
 
-**Tests.** `TestWriteThatHasWaitedStatesItsStart`, `TestResendStatesTheStartOfItsCall`, `TestCallAvoidsSessionThatHasRunDuringItsWait`, `TestClientStartPrecedesArrivalOfWrites`, and the scenario `late-attempt-under-once-gets-stored-reply` with a mutation.
+An independent tester showed two more cases with calls that began 6.5 s early, in an outage of the client's network: that session, and a call whose start followed the query of its command's properties (30 of 30 replied 0). The start now precedes that query.
+
+**Tests.** `TestStartOfACallPrecedesTheQueryOfItsCommand`, `TestWriteThatHasWaitedStatesItsStart`, `TestResendStatesTheStartOfItsCall`, `TestCallAvoidsSessionThatHasRunDuringItsWait`, `TestClientStartPrecedesArrivalOfWrites`, and the scenario `late-attempt-under-once-gets-stored-reply` with a mutation.
 
 **Cost.** At most one more command for each such write. A conditional write of a recently deleted key is refused if it has waited for over 1 s during a change of leader; for the Go client that took 5 s.
 Through the proxy, that holds for any absent key of a range that has purged a tombstone, as after such a wait at a node.
