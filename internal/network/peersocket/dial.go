@@ -1,6 +1,7 @@
 package peersocket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,7 @@ import (
 // RedialInterval separates connection attempts.
 const RedialInterval = 90 * time.Millisecond
 
-// dialConcurrently starts another attempt every RedialInterval and returns the first result. The kernel repeats
+// dialConcurrently starts another attempt every RedialInterval, if the pacer admits it, and returns the first result. The kernel repeats
 // a lost SYN only after a second or more, which would prolong every partition.
 func dialConcurrently(parent context.Context, resolver *Resolver, request DialRequest) (*net.TCPConn, error) {
 	address, timeout := request.Address, request.Timeout
@@ -55,15 +56,22 @@ func dialConcurrently(parent context.Context, resolver *Resolver, request DialRe
 	}
 	ticker := time.NewTicker(RedialInterval)
 	defer ticker.Stop()
+	pacer := cmp.Or(request.Pacer, new(DialPacer))
+	admitAttempt := pacer.newAdmission()
 	go dialOnce(timeout)
 	for {
 		select {
 		case result := <-results:
+			if result.err == nil {
+				pacer.RecordAnswer()
+			}
 			return result.connection, result.err
 		case <-dialContext.Done():
 			return nil, fmt.Errorf("dial %s with timeout %v: %w", address, timeout, dialContext.Err())
-		case <-ticker.C:
-			go dialOnce(time.Second) // The short timeout bounds the number of open sockets.
+		case now := <-ticker.C:
+			if admitAttempt(now) {
+				go dialOnce(time.Second) // The short timeout bounds the number of open sockets.
+			}
 		}
 	}
 }

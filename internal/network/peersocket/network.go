@@ -34,6 +34,8 @@ type DialRequest struct {
 	Timeout       time.Duration
 	// HasSmallSegments limits both directions to SmallSegmentSize.
 	HasSmallSegments bool
+	// Pacer is optionally shared by all dials of Address.
+	Pacer *DialPacer
 }
 
 // Stream is a reliable connection. It supports one reader and one writer at a time.

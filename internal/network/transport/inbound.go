@@ -90,6 +90,7 @@ func (t *Transport) serveConnection(socket *stream, handler Handler, finishHands
 	route.counters.sent.Add(socket.counters.sent.Load())
 	socket.counters = route.counters
 
+	peer.dialPacer.RecordAnswer()
 	slot := &peer.inbound[request.Channel]
 	if !slot.replaceSocket(socket, request) {
 		return

@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/admin/status"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/network/peersocket"
 )
 
 // membership is an immutable view of the cluster. Its rangeCount is zero before the first SetCluster.
@@ -29,6 +30,7 @@ type peer struct {
 	dialLog, refusalLog logLimiter
 	problems            problemSet
 	listener            listenerProcess
+	dialPacer           peersocket.DialPacer
 
 	mutex sync.Mutex
 	links [ChannelCount]link

@@ -13,7 +13,7 @@ import (
 	"github.com/leasekv/leasekv/internal/network/peersocket"
 )
 
-// maxRedialDelay bounds the backoff after refusals, each of which costs both nodes a handshake.
+// maxRedialDelay bounds the backoff after refusals, and before the bootstrap. Each attempt costs both nodes a handshake.
 const maxRedialDelay = time.Second
 
 // outboundConnection is a dialled connection with its handshakes.
@@ -28,14 +28,21 @@ type outboundConnection struct {
 func (l *link) maintainConnection() {
 	delay := peersocket.RedialInterval
 	for l.continueIfQueued() {
-		startedAt := time.Now()
-		if route := l.peer.route.Load(); route != nil && isRefusal(l.runConnections(route)) {
+		startedAt, clusterID := time.Now(), l.transport.options.GetClusterID()
+		var err error
+		if route := l.peer.route.Load(); route != nil {
+			err = l.runConnections(route)
+		}
+		if isRefusal(err) || errors.Is(err, errNotReady) {
 			delay = min(2*delay, maxRedialDelay)
 		} else {
 			delay = peersocket.RedialInterval
 		}
-		if retry.Sleep(l.transport.context, delay-time.Since(startedAt)) != nil {
-			return
+		// Joining the cluster ends the backoff.
+		for isWaiting := true; isWaiting; isWaiting = time.Since(startedAt) < delay && l.transport.options.GetClusterID() == clusterID {
+			if retry.Sleep(l.transport.context, min(delay-time.Since(startedAt), peersocket.RedialInterval)) != nil {
+				return
+			}
 		}
 	}
 }

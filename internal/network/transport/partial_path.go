@@ -31,6 +31,8 @@ func (l *link) dialStream(route *route, isReplacement bool) (peersocket.Stream, 
 	request.HasSmallSegments = isReplacement || startedAt < p.smallSegmentsUntil || !route.isLocalSite && l.channel != SnapshotChannel
 	if timeout, isAnswering := p.getBlockedDialTimeout(startedAt); isAnswering {
 		request.Timeout = timeout
+	} else {
+		request.Pacer = &p.dialPacer
 	}
 	p.mutex.Unlock()
 
