@@ -5,3 +5,30 @@
 An [earlier run](all-the-sites.md#the-run) with 999 nodes had 56 unready ones after a tenth of the peak, and recorded no cause. Why are they unready, do they become ready again, and does a cluster of that size survive ordinary faults?
 
 One machine cannot answer it: the nodes took about 260 cores and 390 GB. The smallest cluster has two machines of 6 cores at each non-voter site, and four of 8 at each voter site, with 25 nodes a site.
+
+## The run
+
+`7eba12b6` with TLS, chrony, two copies a site, 512 ranges and `memory_limit = 1536MiB`. Each machine asked its nodes for their status every 4 s. The median machine lost 1 to 4% of its CPU time to steal, a tenth lost over 15 to 30%, and the worst 50 to 70%.
+The machines' traffic passes through a tunnel that has one core, which carried about 60,000 packets a second before it dropped some.
+
+| Phase | Writes a second | Unready nodes | By the nodes' own status |
+|---|---|---|---|
+| Before the bootstrap | | All | 997 were congested, and the median machine was 6% idle: [handshakes](bugs/dials-prolong-congestion.md) |
+| 20 s after it, idle | 0 | 13 to 26 | Most were excluded for a lack of CPU or for their round trip |
+| A preload in bulk mode, 50 s | 3,600, falling to 700 | 160 to 970 | They lacked a lease or a leader. Up to 103 were excluded for their network |
+| Paced loads of new keys, a third of them freezes | 1,200 | 80 to 520 | The same. Up to a half of the writes ended `UNCERTAIN` in one load, and under 3% in the other |
+| 15 to 40 s after a load | 0 | 13 to 28 | 11 to 15 without a lease, for good, and up to 12 excluded for a lack of CPU |
+
+## The answer
+
+The nodes are unready for three measured reasons:
+
+1. **The voters' machines send too many packets.** At 1,200 writes a second, nine of the 20 sent 58,000 to 83,000 packets and 30 to 89 MB a second, and their tunnels dropped 9 to 17%. One copy of each entry for each holder would be about 5 MB a second a machine.
+   A voter had made up to 11,000 postponements for 10,000 entries, and 20 to 40% of the applied entries arrived twice. Lost lease packets then cost holders their leases.
+2. **Two machines stayed saturated by their own dials** after the load. That is [fixed](bugs/dials-prolong-congestion.md).
+3. **Nodes on machines with heavy steal are excluded,** as designed.
+
+The others were ready again within about 15 s of a load's end, which fits the earlier run's 56 and then 11. The purchase load and the faults were not run, because the saturated tunnels would have decided them.
+
+Smaller finds: a node verifies the certificate chain of each admin connection to its neighbors every second, which took 2% of a core in a site of 25. chronyd did not reach 0.2 ms within 90 s on 7 of the 90 machines.
+The run held 580 cores for 10 minutes, of which a failed start wasted four.

@@ -48,7 +48,7 @@ func revokeRemovedNodes(directory string, previous []topology.Node, cluster *top
 		event := changeEvent{RemovedNode: &node}
 		if directory != "" {
 			// The current certificate of a replaced node is already that of its successor.
-			switch err := security.RevokeCertificates(directory, node.Name, cluster.FindNode(node.Name) != nil); {
+			switch err := security.RevokeRemovedNode(directory, node, cluster.FindNode(node.Name) != nil); {
 			case err == nil:
 				event.RevocationStep = fmt.Sprintf("its certificates are revoked: copy %s to every node, proxy and client", security.GetRevocationListPath(directory))
 			case errors.Is(err, security.ErrCannotRevoke):

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,4 +20,29 @@ func TestFilesOfANewNodeIncludeTheRevocationList(t *testing.T) {
 	require.NotContains(t, new(changeFlags).formatEvent(event, configuration), listPath)
 	require.NoError(t, os.WriteFile(listPath, nil, 0o600))
 	require.Contains(t, new(changeFlags).formatEvent(event, configuration), listPath)
+}
+
+func TestOutdatedFileRevokesNoCertificateOfASuccessor(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "credentials")
+	nodes := make([]topology.Node, 3)
+	for index := range nodes {
+		nodes[index] = topology.Node{ID: topology.NodeID(1 + index), Name: "a", Site: "s", PeerAddress: "a:1", ClientAddress: "a:2", AdminAddress: "a:3"}
+	}
+	require.NoError(t, security.CreateDirectory(directory, nodes[:1]))
+	// Each round issues a certificate, and reports whether the list has changed after the removal of previous.
+	hasRevoked := func(previous, current topology.Node) bool {
+		require.NoError(t, security.IssueNodeCertificate(directory, current))
+		oldList, _ := os.ReadFile(security.GetRevocationListPath(directory))
+		cluster, err := topology.NewCluster(1, 1, []topology.Site{{Name: "s", IsVoter: true}}, []topology.Node{current})
+		require.NoError(t, err)
+		events, err := revokeRemovedNodes(directory, []topology.Node{previous}, cluster)
+		require.NoError(t, err)
+		require.Contains(t, events[0].RevocationStep, "are revoked")
+		newList, err := os.ReadFile(security.GetRevocationListPath(directory))
+		require.NoError(t, err)
+		return !bytes.Equal(oldList, newList)
+	}
+	require.True(t, hasRevoked(nodes[0], nodes[1]))
+	require.False(t, hasRevoked(nodes[0], nodes[1]), "the successor's certificate was renewed")
+	require.True(t, hasRevoked(nodes[1], nodes[2]))
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/big"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/leasekv/leasekv/internal/base/disk"
 	"github.com/leasekv/leasekv/internal/base/revocation"
 	"github.com/leasekv/leasekv/internal/base/textfile"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // ErrCannotRevoke marks the errors of a directory that lacks the CA key or the node's certificates.
@@ -92,6 +94,21 @@ func RevokeCertificates(directory, nodeName string, keepsCurrent bool) error {
 		entries = revocation.AddCertificate(entries, certificate)
 	}
 	return writeRevocationList(directory, authority, entries)
+}
+
+// RevokeRemovedNode revokes the certificates of node's name once for each node ID. Later ones belong to a successor of that name.
+func RevokeRemovedNode(directory string, node topology.Node, hasSuccessor bool) error {
+	markerPath := filepath.Join(directory, privateDirectoryName, issuedDirectoryName, fmt.Sprintf("%d.removed", node.ID))
+	if name, err := os.ReadFile(markerPath); hasSuccessor && err == nil && string(name) == node.Name {
+		return nil
+	}
+	if err := RevokeCertificates(directory, node.Name, hasSuccessor); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(markerPath), 0o700); err != nil {
+		return err
+	}
+	return disk.ReplaceFile(fileSystem, markerPath, []byte(node.Name), privateFileMode)
 }
 
 func writeRevocationList(directory string, authority *tls.Certificate, entries []revocation.Entry) error {
