@@ -134,6 +134,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [The peak](peak.md)
 - [300 million keys on separate machines](all-the-data.md)
 - [The peak at 40 sites](all-the-sites.md)
+- [A thousand nodes](thousand-nodes.md)
 - [Where the time goes at the peak](time-at-the-peak.md)
 - [Figures of earlier versions](superseded-figures.md)
 - [Faults at 40 sites](faults-at-all-sites.md)

@@ -95,7 +95,6 @@ These were tried on later builds:
 - With three voters and `memory_limit = 256MiB`, three rounds of 1,500 concurrent `GET`s of 1 MiB took a node's peak resident size to 327 to 379 MiB in 4 of 7 runs on busy CPUs, also at `68b62767`. An earlier run passed.
   A Go test with one node and a value of one repeated byte stayed below the limit in 4 of 4 runs, and was not kept. The collector falling behind is a guess.
 - [At 40 sites](time-at-the-peak.md#what-stands-in-the-way): non-voters get up to 43% of their entries twice; a preload in bulk mode reached 42,000 keys a second, where paced writes reach 80,000; and 81 writes of one generator at Warsaw failed after a voter's power loss.
-- One goroutine reads all UDP sockets, and handles a small batch itself, so a long call of one engine can delay the lease packets of other shards. `TestPrioritySocketReceivesWhileOthersOverflow` no longer covers a blocked handler of a small batch.
 - A `bench` process whose read-back overlaps a later run reports that run's values as stale reads.
 - The event loop's [blocking wait and priority](read-tail.md) have not run under a CPU quota, on a kernel before 6.12, or in a proxy with several threads.
 

@@ -20,3 +20,19 @@
 | Health checks, disk size, `range_count`, the example's addresses, a link | Wording |
 
 **Cost.** None. **Tests.** Those of the named fixes; the wording has none.
+
+## At `ef148fdb`
+
+A second review listed 26. They were resolved as follows.
+
+| Subject | Resolution |
+|---|---|
+| The 4 s bound | guarantees.md names its need for CPU time and bandwidth, and redis.md the exception of bulk mode. The proxy's large reads are a bug |
+| Write resumption; waits of reads; slow machines | Stated once, in guarantees.md, with the causes of waits that only policy.md had |
+| Large clusters; the loss of voters | Fixed: the site lease is withdrawn |
+| Hot tags and urgent writes | Wording: the pages promised more than admission does. The delays are a known issue |
+| The Go client's errors, limits and paused machines; the proxy's | Wording: the package comment and the pages omitted exceptions that others had |
+| Any node for any key; regional independence; bulk loads; every write in the stream | Wording: each names its exception, and "serves" is defined |
+| Users during an upgrade, `deployment_id`, copies from `init`, health checks, users of the admin port | Wording, after a look at the code: one of the two pages was wrong |
+| `memory_limit`, restores, `store.corrupt`, deletes on full disks, standbys and `recover`, the minor ones | Wording |
+| The README's second block | It waits for the cluster, and was run as a script |

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
 
 	"github.com/leasekv/leasekv/internal/base/timer"
 )
@@ -64,6 +67,19 @@ func TestPrioritySocketReceivesWhileOthersOverflow(t *testing.T) {
 	}
 	group.sendPacket(PrioritySocket, 0)
 	require.Equal(t, PrioritySocket, receiveValue(t, received))
+}
+
+func TestPrioritySocketReceivesDuringSlowHandlerOfSmallBatch(t *testing.T) {
+	group := newTestGroup(t)
+	received := make(chan SocketIndex, SocketCount)
+	go group.ReadUntilClosed(ReadOptions{Scheduler: group.scheduler, GetPollInterval: func() time.Duration { return 0 }, Receive: func(batch PacketBatch) {
+		received <- SocketIndex(batch.Packets[0])
+		<-t.Context().Done()
+	}})
+	group.sendPacket(PrioritySocket+1, 0)
+	require.Equal(t, PrioritySocket+1, receiveValue(t, received))
+	group.sendPacket(PrioritySocket, 0)
+	assert.Eventually(knownissue.ExpectFailure(t, "slow-message-delays-lease-packets"), func() bool { return len(received) > 0 }, 200*time.Millisecond, 10*time.Millisecond)
 }
 
 func TestPollsKeepTheOrderOfEachSocket(t *testing.T) {
