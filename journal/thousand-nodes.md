@@ -24,7 +24,7 @@ The machines' traffic passes through a tunnel that has one core, which carried a
 The nodes are unready for three measured reasons:
 
 1. **The voters' machines send too many packets.** At 1,200 writes a second, nine of the 20 sent 58,000 to 83,000 packets and 30 to 89 MB a second, and their tunnels dropped 9 to 17%. One copy of each entry for each holder would be about 5 MB a second a machine.
-   A voter had made up to 11,000 postponements for 10,000 entries, and 20 to 40% of the applied entries arrived twice. Lost lease packets then cost holders their leases.
+   Most of that was [parity, which the losses themselves caused](bugs/parity-prolongs-congestion.md). Also, 20 to 40% of the applied entries arrived twice. Lost lease packets then cost holders their leases.
 2. **Two machines stayed saturated by their own dials** after the load. That is [fixed](bugs/dials-prolong-congestion.md).
 3. **Nodes on machines with heavy steal are excluded,** as designed.
 

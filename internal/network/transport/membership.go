@@ -99,7 +99,7 @@ func (t *Transport) SetCluster(cluster *topology.Cluster) {
 func (t *Transport) newPeer(id topology.NodeID) *peer {
 	p := &peer{id: id, transport: t}
 	p.problems.entries = map[status.ProblemKind]*problemEntry{}
-	p.datagramTask.Run, p.streams.StreamRate = p.runDatagramTimers, &t.streamRate
+	p.datagramTask.Run, p.streams.StreamRate, p.streams.ParityBudget = p.runDatagramTimers, &t.streamRate, &t.parityBudget
 	for channel := range ChannelCount {
 		p.links[channel] = link{transport: t, peer: p, channel: channel, wakeWriter: make(chan struct{}, 1)}
 		p.inbound[channel].readerToken = make(chan struct{}, 1)

@@ -127,6 +127,7 @@ type Transport struct {
 
 	sessions         sync.Map // From datagram.SessionID to *datagramSession.
 	streamRate       datagram.StreamRate
+	parityBudget     datagram.ParityBudget
 	sessionSequence  atomic.Uint32
 	distantPeerUntil atomic.Int64 // In the scheduler's time.
 

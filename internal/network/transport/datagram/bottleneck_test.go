@@ -37,7 +37,7 @@ type limitedPath struct {
 
 func newLimitedPath(t *testing.T, delay time.Duration) *limitedPath {
 	p := &limitedPath{T: t, delay: delay, capacity: 30e6, random: rand.New(rand.NewPCG(2, 0))}
-	p.peers[0].StreamRate = new(StreamRate)
+	p.peers[0].StreamRate, p.peers[0].ParityBudget = new(StreamRate), new(ParityBudget)
 	newOutput := func(target int) func([]byte) {
 		return func(packet []byte) {
 			p.inFlight[target] = append(p.inFlight[target], testPacket{arrivalAt: p.now + delay, content: bytes.Clone(packet)})

@@ -14,13 +14,17 @@ const (
 	// minBurstLossCount losses in one acknowledgement indicate an overflowing queue.
 	minBurstLossCount = 4
 	// maxLossesPerSample keeps the end of an outage from counting as a lossy path for minutes.
-	maxLossesPerSample = 8
+	maxLossesPerSample    = 8
+	baseRoundTripLifetime = time.Minute
 )
 
 // lossEstimate holds exponentially decaying packet counts for all streams to a peer.
 type lossEstimate struct {
 	lostCount, totalCount float64
 	updatedAt, burstUntil time.Duration
+	isCongestive          bool // The last loss came with a queue.
+	// baseRoundTrip is the lowest in baseRoundTripLifetime. A quiet stream's own minimum takes a queue for a longer route.
+	baseRoundTrip, baseRoundTripAt time.Duration
 }
 
 // addSample counts the losses at a bottleneck as one, which protects quiet streams and adds little to busy ones.
@@ -33,6 +37,19 @@ func (e *lossEstimate) addSample(now time.Duration, deliveredCount, lostCount in
 	e.lostCount = e.lostCount*decay + float64(lostCount)
 	e.totalCount = e.totalCount*decay + float64(deliveredCount+lostCount)
 	e.updatedAt = now
+}
+
+// classifyLoss uses the mean round trip, because jitter delays single packets too.
+func (e *lossEstimate) classifyLoss(now time.Duration, lostCount int, stream *congestionControl) {
+	if stream.minRoundTrip == 0 {
+		return
+	}
+	if e.baseRoundTrip == 0 || stream.minRoundTrip <= e.baseRoundTrip || now-e.baseRoundTripAt > baseRoundTripLifetime {
+		e.baseRoundTrip, e.baseRoundTripAt = stream.minRoundTrip, now
+	}
+	if lostCount > 0 {
+		e.isCongestive = stream.roundTrip-e.baseRoundTrip >= minQueueDelay
+	}
 }
 
 // getRedundancy returns the parity bytes for each byte of a stream, and the parity packets after the last segment of

@@ -27,8 +27,9 @@ func (s *Statistics) Add(other Statistics) {
 // Peer holds the streams to and from one node. They share a loss estimate and carry each other's acknowledgements.
 // The zero value is ready. A Peer and its streams are not safe for concurrent use. Times are monotonic.
 type Peer struct {
-	// StreamRate is optionally shared by all peers of a node. Set it before the first call.
-	StreamRate *StreamRate
+	// StreamRate and ParityBudget are optionally shared by all peers of a node. Set them before the first call.
+	StreamRate   *StreamRate
+	ParityBudget *ParityBudget
 
 	senders    []*Sender
 	receivers  []*Receiver

@@ -194,7 +194,9 @@ func (s *Sender) sendNewSegment(now time.Duration) {
 		parity, s.parityCredit = s.buildParity(value, 0), 0
 	}
 	*s.slots.appendValue() = sentSlot{segment: next, hadBacklog: s.hasBacklog || s.congestion.backlogCost > baseBurst}
-	s.inFlightCount++
+	if s.inFlightCount++; s.peer.loss.isCongestive {
+		s.peer.ParityBudget.recordSegment()
+	}
 	s.inFlightCost += getCost(data)
 	s.sendSegment(now, parity, s.slots.end-1)
 
@@ -245,6 +247,10 @@ func (s *Sender) sendSegment(now time.Duration, parity body, sequence uint64) {
 // On a path with recent loss, sendParity also covers the first missing segment and a random half of the other recent
 // ones. One loss is then repaired by the next parity packet, and k losses by about k+2.
 func (s *Sender) sendParity(now time.Duration) {
+	if s.peer.loss.isCongestive && !s.peer.ParityBudget.admitPacket(now, s.IsUrgent) {
+		s.parityCredit, s.tailCount, s.parityAt = 0, 0, Never
+		return
+	}
 	value := allocateSegment(s.getSegmentSize())
 	defer releaseSegment(value)
 	var selection uint64
@@ -320,6 +326,7 @@ func (s *Sender) receiveAcknowledgement(now time.Duration, a *acknowledgement) e
 		s.congestion.recordDelivery(now, deliveredCost, packetCounts{deliveredCount, lostCount}, isWindowLimited)
 		s.peer.loss.addSample(now, deliveredCount, lostCount, s.congestion.hasBottleneck)
 	}
+	s.peer.loss.classifyLoss(now, lostCount, &s.congestion)
 	if lostCount >= minBurstLossCount {
 		s.peer.loss.burstUntil = now + bottleneckLifetime
 	}
