@@ -52,6 +52,7 @@ func listSamples() []sample {
 		newSample(Steal{40, time.Second, true}, (*Decoder).ReadSteal),
 		newSample(LoadReport{65, time.Second, 300}, (*Decoder).ReadLoadReport),
 		newSample(Subscribe{IsVoterFlag, CopyReport{position, 1 << 41, 3, lineage.Ancestry{1 << 50}}}, (*Decoder).ReadSubscribe),
+		newSample(SilentVoters{3, 300}, (*Decoder).ReadSilentVoters),
 		newSample(RegionRelays{3, 300}, (*Decoder).ReadRegionRelays),
 		newSample(RelayFollow{Term: 1 << 50, Index: 7}, func(d *Decoder) RelayFollow { return RelayFollow(d.ReadPosition()) }),
 		newSample(ReleasedTerm(1<<50), func(d *Decoder) ReleasedTerm { return ReleasedTerm(d.ReadNumber()) }),

@@ -32,15 +32,21 @@ type RegionRelays []topology.NodeID
 
 // AppendTo appends the record.
 func (m RegionRelays) AppendTo(buffer []byte) []byte {
-	buffer, offset := beginRecord(buffer, RegionRelaysKind, 0, uint64(len(m)))
-	for _, id := range m {
+	return appendNodeList(buffer, RegionRelaysKind, m)
+}
+
+func appendNodeList(buffer []byte, kind Kind, nodes []topology.NodeID) []byte {
+	buffer, offset := beginRecord(buffer, kind, 0, uint64(len(nodes)))
+	for _, id := range nodes {
 		buffer = wire.AppendUvarints(buffer, uint64(id))
 	}
 	return finishRecord(buffer, offset, 0)
 }
 
 // ReadRegionRelays decodes the current record.
-func (d *Decoder) ReadRegionRelays() (m RegionRelays) {
+func (d *Decoder) ReadRegionRelays() RegionRelays { return d.readNodeList() }
+
+func (d *Decoder) readNodeList() (m []topology.NodeID) {
 	for count := d.ReadNumber(); count > 0 && d.IsValid(); count-- {
 		m = append(m, topology.NodeID(d.ReadNumber()))
 	}

@@ -28,9 +28,6 @@ type election struct {
 	// the log longer than the report says, and the successor would lose the vote that it counts on.
 	deferredAppends                   []*consensus.Message
 	deferralStartedAt, deferralEndsAt clock.Instant
-	// rejectedLeader is the last leader that this voter reached but did not count as working, at leaderRejectedAt.
-	rejectedLeader   *peer
-	leaderRejectedAt clock.Instant
 }
 
 // electionQueue bounds the elections that a node has in progress.
@@ -133,13 +130,6 @@ func (v *voter) hasWorkingLeader() bool {
 	return !slices.ContainsFunc(v.appliedVoters, hasLostLeader) || rangelog.IsQuorum(v.appliedVoters, isSupporter) && !v.leaderPeer.health.isFaulty()
 }
 
-// wouldRejectLeader reports whether the partial partition in which this voter joined the reports against p may persist: the
-// liveness and health of p are unchanged, and some voter does not answer. A transfer to p would cause another election.
-func (v *voter) wouldRejectLeader(p *peer) bool {
-	return p == v.election.rejectedLeader && p.stableSince <= v.election.leaderRejectedAt &&
-		v.replica.engine.countVoters(v.appliedVoters, func(other *peer) bool { return other == nil || !other.isLive }) > 0
-}
-
 // isCutOffFromLeader reports whether the range has a leader that this voter cannot reach.
 func (v *voter) isCutOffFromLeader() bool {
 	hint := v.replica.leaderHint
@@ -213,9 +203,6 @@ func (v *voter) advanceElection() (isActive bool) {
 	if v.hasWorkingLeader() && e.options.PolicyOverride.ApplyToChoice(true) {
 		v.election.machine.ObserveLeader()
 		return len(v.election.reports)+len(v.election.deferredAppends) > 0
-	}
-	if v.leader == nil && v.reachesLeader() {
-		v.election.rejectedLeader, v.election.leaderRejectedAt = v.leaderPeer, e.clock.now
 	}
 	if v.election.machine.GetState() == policy.Following && !v.enterElection() {
 		return len(v.election.deferredAppends) > 0

@@ -166,7 +166,7 @@ func (v *voter) abandonCandidacyIfLost() {
 	}
 	e, electorate := v.replica.engine, v.buildElectorate()
 	for index, id := range v.appliedVoters {
-		if v.wouldRejectLeader(e.getPeer(id)) {
+		if v.hasUnstableMajority(e.getPeer(id)) {
 			electorate.Voters[index].Health = uint8(leaving) // It ranks behind every other voter with a longer log.
 		}
 	}

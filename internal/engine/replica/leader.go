@@ -270,21 +270,21 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 		if !slices.Contains(configured, id) || id == departing || r.isInPausedMinority() && r.isVoterPaused(id) {
 			return max(reported, leaving)
 		}
+		if v.hasUnstableMajority(e.getPeer(id)) {
+			return max(reported, impaired)
+		}
 		return reported
 	}
 	ownHealth := getHealth(e.self.id, v.getHealth())
 	if ownHealth == e.healthMonitor.level && v.hasCurrentCopy() && e.isImpairmentCommon() {
 		return true // The successor would be as slow, and elections add load.
 	}
-	best, bestHealth, fallback := e.self, ownHealth, e.self
+	best, bestHealth := e.self, ownHealth
 	v.visitFollowers(func(p *peer, progress consensus.Progress) {
 		candidateHealth := getHealth(p.id, p.health)
 		if !r.isCoveredBy(p) || candidateHealth >= impaired && (ownHealth != leaving || candidateHealth > impaired) ||
 			!v.getPrecedence(p.id, candidateHealth).IsBefore(v.getPrecedence(e.self.id, ownHealth)) {
 			return
-		}
-		if ownHealth < impaired && v.wouldRejectLeader(p) {
-			return // Not pending: only a peer change ends this, and that repeats the check.
 		}
 		isPending = true
 		if v.isDisruptive(p, v.log.GetLast()) {
@@ -294,15 +294,10 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 		isStable := ownHealth >= impaired || e.clock.now.Sub(p.stableSince) > 3*e.timing.Period && e.clock.now.Sub(v.leader.electedAt) > e.timing.Period
 		hasLog := progress.IsReplicating && progress.NextIndex > v.log.GetLastIndex()
 		isEligible := isStable && hasLog && holder != nil && holder.flags&message.IsLoadedFlag != 0
-		if isEligible && v.wouldRejectLeader(p) {
-			fallback = p // It may have no majority without this voter.
-		} else if isEligible && v.getPrecedence(p.id, candidateHealth).IsBefore(v.getPrecedence(best.id, bestHealth)) {
+		if isEligible && v.getPrecedence(p.id, candidateHealth).IsBefore(v.getPrecedence(best.id, bestHealth)) {
 			best, bestHealth = p, candidateHealth
 		}
 	})
-	if best == e.self {
-		best = fallback
-	}
 	// A transfer that has failed is not repeated at once, or the leader would never resume its proposals.
 	canRetry := v.leader.pausedUntil == 0 || e.clock.now.Sub(v.leader.pausedUntil) > min(e.timing.GetMaxGrantDuration(), 4*maxTransferSlack)
 	// A node that is short of CPU paces even these transfers.

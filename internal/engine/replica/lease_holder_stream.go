@@ -167,12 +167,14 @@ func (e *Engine) receiveLeaseReply(p *peer, reply message.LeaseReply, d *message
 }
 
 func (e *Engine) receiveVoterStreamRecords(p *peer, d *message.Decoder) (isValid bool) {
+	silentVoters := p.silentVoters
 	for d.ReadNext() {
 		e.receiveVoterStreamRecord(p, d)
 		if d.Kind == message.CoverKind || d.Kind == message.ReleaseKind {
 			p.holderStream.promiseTime = rangelog.Schedule{}
 		}
 	}
+	e.sweepIfReconnected(p, silentVoters)
 	e.writeAcknowledgement()
 	e.recordArrival(p)
 	return d.IsValid()
@@ -187,7 +189,7 @@ func (e *Engine) receiveVoterReport(p *peer, report message.VoterReport) {
 	e.offerConfiguration(p, rank)
 	p.isCongested, p.feedPath.utilization = report.IsCongested, float64(report.UtilizationPercent)/100
 	p.holdTime, p.starvedQueueDelay = report.Clock.HoldTime, report.StarvedQueueDelay
-	p.exclusionCause = policy.NotSlow // Unless an Exclusion follows.
+	p.exclusionCause, p.silentVoters = policy.NotSlow, nil // Unless their records follow.
 	p.maxHolderRoundTrip, p.hasQueuedWrites = report.MaxHolderRoundTrip, report.HasQueuedWrites
 	if p.followerCount != int(report.FollowerCount) {
 		e.unsweptCount = len(e.replicaList)
@@ -213,6 +215,8 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 		}
 	case message.ExclusionKind:
 		p.exclusionCause = policy.SlowCause(d.ReadExclusion())
+	case message.SilentVotersKind:
+		p.silentVoters = d.ReadSilentVoters()
 	case message.KeyIntentKind, message.RosterIntentKind, message.VoterIntentKind, message.SealIntentKind:
 		if position := d.ReadPosition(); !filter.hasIntent(position) {
 			if announced := d.ReadIntent(position); d.IsValid() {

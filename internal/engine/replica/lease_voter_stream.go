@@ -321,6 +321,9 @@ func (e *Engine) sendLeaseReply(p *peer) {
 			MaxHolderRoundTrip: e.grants.maxHolderRoundTrip, Clock: e.answerClockRequest(s.clockRequest), StarvedQueueDelay: e.getStarvedQueueDelay(),
 		}.AppendTo(payload)
 		payload = message.Exclusion(s.exclusion.Cause).AppendTo(payload)
+		if p.subscribedRangeCount > 0 {
+			payload = e.listSilentVoters().AppendTo(payload)
+		}
 		if s.isRegionMember {
 			payload = e.region.relayNodes.AppendTo(payload)
 		}

@@ -52,7 +52,8 @@ type peer struct {
 	// releaseDelay is the time from the peer's proposals until this voter releases them.
 	releaseDelay              policy.Lead
 	health                    health
-	stableSince               clock.Instant // The last change of isLive or health.
+	silentVoters              message.SilentVoters // As the peer last reported.
+	stableSince               clock.Instant        // The last change of isLive or health.
 	roundTrip                 policy.RoundTrip
 	lead                      policy.Lead // Of the entries that the peer proposes.
 	followerCount             int         // The number of nodes that the peer feeds, as it last reported.

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/core/consensus"
+	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/network/transport"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 func TestLosingCandidateDoesNotChooseRejectedLeader(t *testing.T) {
@@ -20,11 +20,9 @@ func TestLosingCandidateDoesNotChooseRejectedLeader(t *testing.T) {
 	successor := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n != leader && n != candidate })]
 	v, e := candidate.getVoter(), candidate.engine
 	v.campaign(false)
-	v.election.rejectedLeader, v.election.leaderRejectedAt = e.getPeer(leader.id), e.clock.now
-	e.self.isLive = false // Of three voters, only this one can stand for the silent voter.
+	e.getPeer(leader.id).silentVoters = message.SilentVoters{successor.id}
 	v.election.candidacy.rejecters = []*peer{e.getPeer(leader.id), e.getPeer(successor.id)}
 	v.abandonCandidacyIfLost()
-	e.self.isLive = true
 	abandonedTerm := v.getTerm()
 	c.runUntil("a leader of a later term", func() bool { return v.getTerm() > abandonedTerm && v.leaderPeer != nil })
 	require.Equal(t, successor.id, v.leaderPeer.id)
@@ -44,11 +42,11 @@ func TestLeavingLeaderRanksRejectedLeaderLast(t *testing.T) {
 					n.engine.Drain()
 				}
 			}
+			c.cutLinks(listNodes(rejected), others[1:])
 			c.runFor(2 * time.Second)
 			v, e := leader.getVoter(), leader.engine
 			require.Equal(t, consensus.Leader, v.role)
-			v.election.rejectedLeader, v.election.leaderRejectedAt = e.getPeer(rejected.id), e.clock.now
-			require.True(t, v.wouldRejectLeader(v.election.rejectedLeader))
+			require.True(t, v.hasUnstableMajority(e.getPeer(rejected.id)))
 
 			leadership := v.leader
 			e.Drain()
@@ -62,17 +60,32 @@ func TestLeavingLeaderRanksRejectedLeaderLast(t *testing.T) {
 func TestLeavingLeaderChoosesVoterThatKeepsMajority(t *testing.T) {
 	c := bootstrapTestCluster(t, 5, 0, stepDuration)
 	c.runFor(10 * time.Second) // The preferred voter leads. The nodes are in the order of their ranks.
-	for _, cut := range [][2][]*testNode{{c.nodes[1:2], c.nodes[2:4]}, {c.nodes[:1], c.nodes[4:]}} {
-		for channel := range transport.ChannelCount {
-			c.setLinks(linkDropping, channel, cut[0], cut[1])
-			c.setLinks(linkDropping, channel, cut[1], cut[0])
-		}
-	}
+	c.cutLinks(c.nodes[1:2], c.nodes[2:4])
+	c.cutLinks(c.nodes[:1], c.nodes[4:])
 	c.runFor(20 * time.Second)
 	leadership := c.nodes[0].getVoter().leader
 	require.NotNil(t, leadership)
 
 	c.nodes[0].engine.Drain()
 	c.runUntil("a transfer", func() bool { return leadership.transferTarget != nil })
-	assert.NotEqual(knownissue.ExpectFailure(t, "stop-in-partial-partition"), c.nodes[1].id, leadership.transferTarget.id)
+	assert.NotEqual(t, c.nodes[1].id, leadership.transferTarget.id)
+}
+
+// The leader reaches two voters, and one of them stops. The other reaches all.
+func TestLeaderHandsOverBeforeNeededVoterStops(t *testing.T) {
+	c := bootstrapTestCluster(t, 5, 0, stepDuration)
+	c.runFor(10 * time.Second)
+	c.cutLinks(c.nodes[:1], c.nodes[3:])
+	c.runFor(20 * time.Second)
+	require.NotNil(t, c.nodes[0].getVoter().leader)
+
+	c.runUntil("the end of the drain", c.nodes[1].engine.Drain)
+	assert.NotNil(t, c.nodes[2].getVoter().leader)
+}
+
+func (c *testCluster) cutLinks(first, second []*testNode) {
+	for channel := range transport.ChannelCount {
+		c.setLinks(linkDropping, channel, first, second)
+		c.setLinks(linkDropping, channel, second, first)
+	}
 }

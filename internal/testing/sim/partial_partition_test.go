@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -35,6 +36,40 @@ func TestElectionsEndInStaticPartialPartition(t *testing.T) {
 			}
 			s.healLinks()
 			s.runUntil(func() bool { return isLeader(s.getNode(1)) })
+		})
+		assert.Nil(t, result.Violation, "seed %d", seed)
+	})
+}
+
+// Three voters reach each other, and each link of the other two may be cut. The elections must end, and the stop of one of
+// those two must not delay the writes of the three.
+func TestStopInRandomPartialPartition(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, max(*failoverSeedCount/8, 6), func(seed uint64) {
+		chosen := getScenarioSettings(5, 0)
+		chosen.rangeCount, chosen.minLatency, chosen.maxLatency = 8, 10*time.Millisecond, 140*time.Millisecond
+		result := runScript(seed, getTraceOutput(), chosen, func(s *simulation) {
+			run := startTimingRun(s, 100*time.Millisecond)
+			s.runFor(4 * s.leasePeriod)
+			order := s.random.Perm(5)
+			stopped, other := s.nodes[order[0]], s.nodes[order[1]]
+			for index := range 2 {
+				for _, peerIndex := range order[index+1:] {
+					if s.random.IntN(2) == 0 {
+						s.dropMessages(nodeIDs{s.nodes[order[index]].id}, nodeIDs{s.nodes[peerIndex].id})
+					}
+				}
+			}
+			s.runFor(6 * s.leasePeriod)
+			settledCount := countElections(s)
+			if s.runFor(4 * s.leasePeriod); countElections(s) != settledCount {
+				s.failf("unavailable", "%d elections without a new fault", countElections(s)-settledCount)
+			}
+			s.drainNode(stopped, time.Hour)
+			run.requireWrites(2*s.leasePeriod, stopped, other)
+			if slowest := slices.Max(run.current.writeLatencies); slowest > s.leasePeriod*5/8 {
+				s.failf("slow-write", "a write took %v", slowest)
+			}
 		})
 		assert.Nil(t, result.Violation, "seed %d", seed)
 	})
