@@ -13,7 +13,6 @@
 
 | Issue and journal file | Expected failure | State | Note |
 |---|---|---|---|
-| [`stop-in-partial-partition`](bugs/stop-in-partial-partition.md) | `TestLeavingLeaderChoosesVoterThatKeepsMajority` | No attempt | Partly fixed |
 | [`write-overload-of-slow-links`](bugs/slow-link-collapse.md) | `TestNewLeaderSendsALargeEntryOnce`, `TestOneSlowLinkSlowsOnlyBulkWrites`, `TestWritesBeyondASlowUplinkAreRefused` | Attempt failed | Partly fixed. One design is unbuilt |
 | [`node-knows-no-current-peer`](bugs/absent-node-never-rejoins.md) | `TestNodeRejoinsAfterEveryPeerWasReplaced` | Attempt failed |  |
 | [`abandoned-epoch-at-old-release`](bugs/lossless-recovery-not-repeatable.md) | `TestAbandonedEpochWithoutAncestryStopsNoRange` | No fix possible |  |

@@ -47,3 +47,23 @@ With it, the range answered `CLUSTERDOWN`, also after a further restart, and had
 | `--assume-no-restore` is true | `TestFalseAssumptionOfNoRestoreLosesWrites` |
 
 The same two executions are why two rebooted voters of three still wait for the third (`TestTwoRebootedVotersOfThreeWaitForTheThird`).
+
+## One reboot beside two running voters
+
+An independent tester (a model) cut off two voters of five, and rebooted a third. The five connected sites of seven refused all 150 writes until the partition ended.
+It proposed that the rebooted log count as intact if the two running voters and most non-voter sites report nothing beyond it. That rule loses writes. Let voter 1 be the one that starts:
+
+| Execution | From time t | Then |
+|---|---|---|
+| Reboot | Voter 1 has no power, and 4 and 5 are cut off | Voter 1 starts on its disk, and reaches 2, 3 and every non-voter |
+| Restore | The disk of voter 1 is saved. Voters 1, 4 and 5 are cut off together. They are a majority, so they must acknowledge a write W once the others' leases have expired | Voter 1 starts on the saved disk, and reaches the same nodes |
+
+Those nodes hear nothing from 1, 4 or 5 between t and the start, and voter 1 has the same bytes. So any rule that serves after the reboot also serves without W after the restore, although only one disk was at fault.
+The argument needs the silence to last longer than a failover, which is at most `lease_period`. A shorter one would leave a witness: a holder whose lease never lapsed has the intent of every visible write. A machine takes longer to reboot.
+
+| Way out | Why it was not taken |
+|---|---|
+| Trust every disk that starts without `--restored` | One forgotten flag would lose writes. `recover --if-lossless --assume-no-restore` makes that statement when it is needed |
+| A stopping voter tells the others where its log ends, and asks one of them before it votes again | Its process could then no longer restart beside the other two voters. It does not cover a power loss |
+
+The scenarios `rebooted-voter-meets-two-running-voters` and `restored-voter-meets-two-running-voters` are the two executions. With the proposed rule (the mutation `r6-sites-replace-fourth-log`), the second serves without W.

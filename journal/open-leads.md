@@ -85,13 +85,12 @@ These were tried on later builds:
 - Clusters without `deployment_id` share one name for the bootstrap marker.
 - An import with `--checkpoint-file` that gets no cursor warns, and rewrites a growing file for each 1,000 records. That costs only time: 2.5 ms at first, 8 ms after 10 million records, and 55 ms (8.6 MB) after 300 million, measured on the file alone. Fewer positions would let a changed source be written before it is noticed.
 - The undiagnosed stalls of fault-testing.md, one-machine-runs.md and peak.md did not recur, nor did the change stream's gap of backup.md (24 runs).
-- With five voters and the links 0-1, 0-3 and 2-4 cut, 16 ranges had 26 to 76 elections in 42 s (14 of 14; also at 15a9483). `transferLeadershipIfDue` keeps returning a range to a voter that `hasWorkingLeader` then unseats. Writes took up to 1.99 s, and 3.26 s on busy CPUs, where no control ran.
 - Twice, an untouched node answered `UNCERTAIN` 5 s after its link had flapped beside bulk writes, perhaps by `partition-delays-next-failover`. With mixed releases, one write took 2.9 s after a neighbor's crash.
 - By reading, `purgeAtomically` holds `writeMutex` for a whole range (unmeasured with millions of keys), and `repairWrite` appends a purge without a timeout, so a full disk would hold a `ReadQueue` worker.
 - By reading, `loadOrphanedCopy` returns `ErrCursorOutdated` instead of opening another cursor.
 - Catch-up by snapshots seems to cost syncs per range: with one voter down and 256 snapshots, writes resumed after 4, 16 and 30 s at sync delays of 0, 150 and 300 ms (one CPU, under strace).
 - Changes of users are untried while leaders are `storage_paused`. `config set` fails while every voter is.
-- In 1 of 20 runs on saturated CPUs, a voter that rebooted during its candidacy stayed blocked in 48 of 64 ranges for 30 s, and 150 of 200 writes were `UNCERTAIN` beside it. If one node misses the end of the injected cut, the blockage is the same, but no write fails. It did not recur in 30 further reboots. In the simulator, syncs of 0.9 s at the voter that the blockage named give the same message and failed writes (`slow-sync-blocks-rebooted-voter`), but in all 64 ranges, and the run's sync times are unknown. Repeated pauses gave [another blockage](bugs/stalls-hide-failed-voter.md), which is fixed.
+- In 1 of 20 runs on saturated CPUs, a voter that rebooted during its candidacy stayed blocked in 48 of 64 ranges for 30 s, and 150 of 200 writes were `UNCERTAIN` beside it. If one node misses the end of the injected cut, the blockage is the same, but no write fails. It did not recur in 30 further reboots. In the simulator, syncs of 0.9 s at the voter that the blockage named give the same message and failed writes ([fixed since](bugs/slow-sync-blocks-rebooted-voter.md)), but in all 64 ranges, and the run's sync times are unknown. Repeated pauses gave [another blockage](bugs/stalls-hide-failed-voter.md), which is fixed.
 - With three voters and `memory_limit = 256MiB`, three rounds of 1,500 concurrent `GET`s of 1 MiB took a node's peak resident size to 327 to 379 MiB in 4 of 7 runs on busy CPUs, also at `68b62767`. An earlier run passed.
   A Go test with one node and a value of one repeated byte stayed below the limit in 4 of 4 runs, and was not kept. The collector falling behind is a guess.
 - [At 40 sites](time-at-the-peak.md#what-stands-in-the-way): non-voters get up to 43% of their entries twice; a preload in bulk mode reached 42,000 keys a second, where paced writes reach 80,000; and 81 writes of one generator at Warsaw failed after a voter's power loss.

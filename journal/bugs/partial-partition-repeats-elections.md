@@ -16,3 +16,5 @@ The first form left the transfer pending, so a range never became idle while a v
 In one run each, the tester's script counted 75 elections and a slowest write of 1.69 s before, and none and 1.42 s after.
 
 **Cost.** A range can stay away from its preferred voter until every voter answers again, also if the partition has ended and another voter is down. The memory is per voter and not stored, so a few elections can precede the stable leader. Other shapes of partition were not checked for cycles.
+
+The voters now [report whom they reach](stop-in-partial-partition.md), which has replaced that memory.

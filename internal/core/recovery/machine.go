@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"slices"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
@@ -27,6 +28,10 @@ const (
 	Storing
 )
 
+// maxLeaderlessRoundCount bounds the wait for a running majority to elect a leader, which a higher term would only depose. It elects
+// none if one of its voters needs more than a candidacy to store its vote.
+const maxLeaderlessRoundCount = 2
+
 // Machine is rule R6 at one voter of one range, from its start until it may start Raft.
 type Machine struct {
 	self         topology.NodeID
@@ -38,6 +43,8 @@ type Machine struct {
 	isRepeated bool
 	fetch      fetch
 	minTerm    uint64 // See Round.MinTerm.
+	// leaderlessRoundCount counts the rounds with a running majority since a leader last answered.
+	leaderlessRoundCount int
 
 	// The current round.
 	longestCandidacy time.Duration
@@ -100,10 +107,13 @@ func (m *Machine) IsRoundDue(now clock.Reading) bool {
 	return m.phase == Idle && (m.logState == Intact || HasVoteTimeoutElapsed(now, m.startedAt, max(m.maxCandidacy, m.longestCandidacy)))
 }
 
-// ProposeGeneration returns the generation of the next round, which is above current and at least minGeneration. The caller
+// ProposeGeneration returns the generation of the next round, which is above current and at least minGeneration, unless it repeats the last. The caller
 // makes it and proposals durable before StartRound. An Intact voter keeps its generation, and gets zero.
 func (m *Machine) ProposeGeneration(proposals *Proposals, current, minGeneration Generation) Generation {
-	m.phase, m.proposal = Proposing, proposal{Proposals: *proposals, prior: current, proposed: current}
+	if m.phase = Proposing; m.logState != Intact && m.proposal.shouldRepeat(current) {
+		return current
+	}
+	m.proposal = proposal{Proposals: *proposals, prior: current, proposed: current}
 	if m.logState == Intact {
 		return 0
 	}
@@ -121,6 +131,7 @@ func (m *Machine) GetProposedGeneration() Generation { return m.proposal.propose
 // StartRound is called when the queries with nonce are sent.
 func (m *Machine) StartRound(now clock.Instant, nonce uint64) {
 	m.phase, m.nonce, m.queriedAt, m.isInputChanged = Collecting, nonce, now, true
+	m.proposal.nonces = append(m.proposal.nonces, nonce)
 }
 
 func (m *Machine) isRoundOpen(now clock.Instant) bool {
@@ -135,11 +146,24 @@ func (m *Machine) AcceptsAnswer(now clock.Instant, nonce uint64) bool {
 // AddAnswer takes an answer that AcceptsAnswer accepts, and reports whether it proves that the voter has run on another disk.
 func (m *Machine) AddAnswer(answer *Answer) (isLogSuperseded bool) {
 	known := answer.Generations[m.self]
-	if m.proposal.isRejectedBy(known) {
+	if m.proposal.recordAnswer(answer.From, known); m.proposal.isRejected {
 		m.phase, m.answers = Idle, nil
 	} else if answer.LongestCandidacy == m.longestCandidacy {
 		m.answers, m.isInputChanged = append(m.answers, answer), true
 	}
+	return m.proposal.isLogSupersededBy(known)
+}
+
+// AddLateAnswer is AddAnswer for an answer that neither AcceptsAnswer nor AcceptsChunk accepts. It counts in no round.
+func (m *Machine) AddLateAnswer(nonce uint64, answer *Answer) (isLogSuperseded bool) {
+	if m.logState == Intact || m.phase > Collecting {
+		return false
+	}
+	if m.proposal.isRepeatable = true; !slices.Contains(m.proposal.nonces, nonce) {
+		return false
+	}
+	known := answer.Generations[m.self]
+	m.proposal.recordAnswer(answer.From, known)
 	return m.proposal.isLogSupersededBy(known)
 }
 
@@ -177,7 +201,13 @@ func (m *Machine) EndExpiredRound(now clock.Instant, getInput func() Round) (blo
 	}
 	round := m.buildRound(getInput)
 	m.phase, m.answers = Idle, nil
-	if m.minTerm == 0 {
+	isRunning := round.hasMajority(true, Running)
+	if round.hasLeader() {
+		m.leaderlessRoundCount = 0
+	} else if isRunning {
+		m.leaderlessRoundCount++
+	}
+	if m.minTerm == 0 && (!isRunning || m.leaderlessRoundCount > maxLeaderlessRoundCount) {
 		m.minTerm = round.chooseMinTerm()
 	}
 	return round.FindBlockage(), true

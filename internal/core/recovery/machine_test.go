@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/consensus"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/storage"
@@ -151,4 +152,39 @@ func TestChunksGrowOnlyWhileTheyArriveInTime(t *testing.T) {
 		sizes = append(sizes, v.GetChunkBytes(1))
 	}
 	require.Equal(t, []uint64{1, 2, 4, 8, 16, 16, 1, 2}, sizes)
+}
+
+func TestGenerationIsRepeatedOnlyAfterLateAnswer(t *testing.T) {
+	newAnswer := func(from topology.NodeID, known Generation) *Answer {
+		return &Answer{From: from, Generations: Generations{1: known}}
+	}
+	startNextRound := func(v *testVoter) Generation {
+		v.EndExpiredRound(testStart.Add(2*testCandidacy), v.getInput)
+		generation := v.ProposeGeneration(&Proposals{LogGeneration: 10, First: 20}, v.GetProposedGeneration(), 0)
+		v.StartRound(testStart, testNonce+1)
+		return generation
+	}
+	v := startTestVoter(Unproven, Running, Running)
+	require.EqualValues(t, 21, startNextRound(v))
+
+	v = startTestVoter(Unproven, Running, Running)
+	require.False(t, v.AddLateAnswer(testNonce, newAnswer(2, 10)))
+	require.Zero(t, v.GetAnswerCount())
+	require.EqualValues(t, 20, startNextRound(v))
+	v.AddAnswer(newAnswer(2, 20))
+	require.Equal(t, 1, v.GetAnswerCount())
+	v.AddAnswer(newAnswer(3, 20)) // Its first answer is lost, so another disk may have had the generation.
+	require.Equal(t, Idle, v.GetPhase())
+	require.EqualValues(t, 21, startNextRound(v))
+
+	v = startTestVoter(Unproven, Running, Running)
+	v.AddLateAnswer(testNonce, newAnswer(2, 20))
+	require.EqualValues(t, 21, startNextRound(v), "after a late rejection")
+
+	v = startTestVoter(Unproven, Running, Running)
+	require.True(t, v.AddLateAnswer(testNonce, newAnswer(2, 15)))
+	for range maxRoundsPerGeneration - 1 {
+		require.EqualValues(t, 20, startNextRound(v))
+	}
+	require.EqualValues(t, 21, startNextRound(v))
 }

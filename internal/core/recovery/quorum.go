@@ -31,10 +31,9 @@ func (r *Round) hasLogQuorum() bool {
 }
 
 // chooseMinTerm returns the MinTerm for the next rounds, or zero if a log quorum would not end the blockage of this one.
-// A running majority elects a leader by itself, which a higher term would only depose.
 func (r *Round) chooseMinTerm() uint64 {
 	trial := *r
-	if trial.MinTerm = 1; r.hasMajority(true, Running) || r.FindBlockage().Cause != VoterMissing || trial.FindBlockage().Cause != NotBlocked {
+	if trial.MinTerm = 1; r.FindBlockage().Cause != VoterMissing || trial.FindBlockage().Cause != NotBlocked {
 		return 0
 	}
 	return r.getHighestTerm() + 1

@@ -146,7 +146,13 @@ func (v *voter) receiveRecoveryAnswer(answer *message.RecoveryAnswer) {
 		v.applyDecision(state.AddChunk(&answer.Answer))
 		return
 	}
-	if state == nil || !state.AcceptsAnswer(e.clock.now, answer.Nonce) {
+	if state == nil {
+		return
+	}
+	if !state.AcceptsAnswer(e.clock.now, answer.Nonce) {
+		if state.AddLateAnswer(answer.Nonce, &answer.Answer) {
+			v.markLogSuperseded(answer.Generations[e.self.id])
+		}
 		return
 	}
 	v.contactNodes(answer.CommittedVoters)

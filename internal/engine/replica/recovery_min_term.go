@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"maps"
+
 	"github.com/leasekv/leasekv/internal/core/lineage"
 	"github.com/leasekv/leasekv/internal/core/recovery"
 )
@@ -32,7 +34,18 @@ func (r *replica) raiseMinTerm(term uint64) (isRaised bool) {
 	return true
 }
 
-// saveRecoveryTerm is saveVoterMetadata, but calls done only while the result of getRecoveryTerm is durable.
+// recoveryPromise is the part of voterMetadata that must be durable before an answer to a proposal.
+type recoveryPromise struct {
+	generations recovery.Generations
+	minTerm     uint64
+}
+
+func (m *voterMetadata) hasPromise(promise recoveryPromise) bool {
+	return m.minTerm == promise.minTerm && maps.Equal(m.generations, promise.generations)
+}
+
+// saveRecoveryTerm is saveVoterMetadata, but calls done only while the result of getRecoveryTerm is durable. It calls done at once if
+// an earlier call has stored the same recoveryPromise, because a sync can take longer than a round.
 func (r *replica) saveRecoveryTerm(done func()) {
 	raiseToOwnTerm := func() bool {
 		if r.isVoting() {
@@ -41,7 +54,15 @@ func (r *replica) saveRecoveryTerm(done func()) {
 		return r.voter != nil && r.raiseMinTerm(r.voter.getTerm())
 	}
 	raiseToOwnTerm()
+	saved := recoveryPromise{r.voterMetadata.generations, r.voterMetadata.minTerm}
+	if r.voterMetadata.hasPromise(r.voterMetadata.durablePromise) {
+		done()
+		return
+	}
 	r.saveVoterMetadata(func() {
+		if r.voterMetadata.hasPromise(saved) { // receiveEpoch may have discarded it.
+			r.voterMetadata.durablePromise = saved
+		}
 		if raiseToOwnTerm() {
 			r.saveRecoveryTerm(done)
 		} else {

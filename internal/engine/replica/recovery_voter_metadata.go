@@ -29,6 +29,8 @@ type voterMetadata struct {
 	successors []topology.NodeID
 	// minTerm is the lowest term with which this node may start Raft.
 	minTerm uint64
+	// durablePromise is not encoded. It is what saveRecoveryTerm last stored in this process.
+	durablePromise recoveryPromise
 }
 
 func (m *voterMetadata) encodeVoterMetadata() []byte {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/leasekv/leasekv/internal/admin/status"
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/network/transport"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 // requireWrites fails unless every write of the next duration, at the nodes that are not touched, succeeds.
@@ -22,6 +22,17 @@ func (f *timingRun) requireWrites(duration time.Duration, touched ...*node) {
 	if measured.failureCount > 0 || len(measured.writeLatencies) == 0 {
 		f.failf("unavailable", "%d of %d writes failed", measured.failureCount, len(measured.writeLatencies))
 	}
+}
+
+func sumCounter(s *simulation, getCounter func(status.Counters) uint64) (total uint64) {
+	for _, p := range s.listProcesses() {
+		total += getCounter(p.engine.GetStatus().Counters)
+	}
+	return total
+}
+
+func countElections(s *simulation) uint64 {
+	return sumCounter(s, func(c status.Counters) uint64 { return c.ElectionCount })
 }
 
 // Without jitter, a cycle of elections that is possible on some topology repeats for ever.
@@ -55,15 +66,19 @@ func (s *simulation) delayLogSyncs(n *node, syncTime time.Duration) {
 // Node 4 needs the answers of all three running voters, and node 1 syncs its log before each answer.
 func TestRebootedVoterRecoversBesideSlowSyncs(t *testing.T) {
 	t.Parallel()
-	result := runScript(1, getTraceOutput(), getScenarioSettings(5, 1), func(s *simulation) {
-		s.waitUntilServing()
-		s.crashNodes(5)
-		s.delayLogSyncs(s.getNode(1), s.leasePeriod/2)
-		s.cutPower(s.getNode(4), s.leasePeriod)
-		s.runFor(15 * s.leasePeriod)
-		assert.Empty(knownissue.ExpectFailure(t, "slow-sync-blocks-rebooted-voter"), s.getNode(4).process.engine.GetStatus().Blockages)
-	})
-	assert.Nil(t, result.Violation)
+	for _, syncTime := range []time.Duration{600 * time.Millisecond, time.Second, 2 * time.Second} {
+		result := runScript(1, getTraceOutput(), getScenarioSettings(5, 1), func(s *simulation) {
+			s.waitUntilServing()
+			s.crashNodes(5)
+			s.delayLogSyncs(s.getNode(1), syncTime)
+			s.cutPower(s.getNode(4), s.leasePeriod)
+			s.runFor(15 * s.leasePeriod)
+			rebooted := s.getNode(4).process.engine.GetStatus()
+			assert.Empty(t, rebooted.Blockages, "syncs of %v", syncTime)
+			assert.Zero(t, rebooted.RecoveringRangeCount, "syncs of %v", syncTime)
+		})
+		assert.Nil(t, result.Violation)
+	}
 }
 
 func TestElectionWaitsForSlowSyncs(t *testing.T) {

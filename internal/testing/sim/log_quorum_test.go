@@ -5,6 +5,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/network/transport"
 )
 
@@ -24,6 +25,30 @@ var logQuorumScenarios = []scenario{
 		s.crashNodes(3)
 		s.restoreDisk(2, backups[2])
 		s.requireLastingBlockage()
+	}},
+	{"unsynced-answer-confirms-no-log", 5, 0, nil, func(s *simulation) {
+		s.waitUntilServing()
+		s.crashNodes(5)
+		s.getNode(1).diskStalledUntil[replica.LogQueue] = s.now + 8*s.leasePeriod
+		s.rebootNodes(4)
+		if s.runFor(7 * s.leasePeriod); s.getNode(4).process.engine.GetStatus().RecoveringRangeCount == 0 {
+			s.failf("unsynced-answer", "node 4 runs although node 1 has not stored its generation")
+		}
+		s.runUntilVoting(4)
+	}},
+	{"restored-voter-meets-two-running-voters", 5, 2, nil, func(s *simulation) {
+		backup := s.backUpDisk(1)
+		s.dropMessages(nodeIDs{1, 4, 5}, nodeIDs{2, 3, 6, 7})
+		s.requireWriteWithin(1, 2*s.leasePeriod)
+		s.repeatWrites(1, s.leasePeriod)
+		s.startBesideTwoRunningVoters(backup)
+	}},
+	{"rebooted-voter-meets-two-running-voters", 5, 2, nil, func(s *simulation) {
+		backup := s.backUpDisk(1)
+		s.crashNodes(1)
+		s.dropMessages(nodeIDs{4, 5}, nodeIDs{2, 3, 6, 7})
+		s.runFor(2 * s.leasePeriod)
+		s.startBesideTwoRunningVoters(backup)
 	}},
 	{"lost-log-is-no-fourth", 5, 0, nil, func(s *simulation) { s.restoreTwoVoters(func(d *disk) { d.isRolledBack = true }) }},
 	{"copied-log-is-no-fourth", 5, 0, nil, func(s *simulation) { s.restoreTwoVoters(func(d *disk) { d.isCopy = true }) }},
@@ -129,4 +154,16 @@ func (s *simulation) restoreTwoVoters(addEvidence func(*disk)) {
 func (s *simulation) requireLastingBlockage() {
 	s.runFor(5 * s.leasePeriod)
 	s.requireNoAnswer(4)
+}
+
+// startBesideTwoRunningVoters starts voter 1 on backup, while 4 and 5 are cut off. The connected nodes have the same state whether
+// or not the voters 1, 4 and 5 have committed writes since the backup, so they must not serve.
+func (s *simulation) startBesideTwoRunningVoters(backup disk) {
+	s.crashNodes(1)
+	s.healLinks()
+	s.dropMessages(nodeIDs{4, 5}, nodeIDs{1, 2, 3, 6, 7})
+	s.restoreDisk(1, backup)
+	s.runFor(5 * s.leasePeriod)
+	s.requireNoAnswer(2)
+	s.healLinks()
 }

@@ -242,6 +242,8 @@ var mutations = []mutation{
 	{"r6-no-wait-for-candidacy", "core/recovery/machine.go", "return now.GetMinAge(since) > clock.AddDriftMargin(maxCandidacy)", "return true"},
 	{"r6-no-recovery-leader", "core/recovery/round.go", "|| r.hasLeader())", "|| true)"},
 	{"r6-no-recovery-majority", "core/recovery/round.go", "r.hasMajority(true, Running) && ", ""},
+	{"r6-answer-before-sync", "engine/replica/recovery_min_term.go", "if r.voterMetadata.hasPromise(r.voterMetadata.durablePromise) {", "if true {"},
+	{"r6-sites-replace-fourth-log", "core/recovery/round.go", "&& !r.hasLogQuorum() {", "&& !r.hasLogQuorum() && !(isProven && r.HasWaited && r.HasSiteMajority()) {"},
 	{"r6-log-quorum-is-majority", "core/recovery/quorum.go", "(voters)+2,", "(voters)+1,"},
 	{"r6-lost-log-in-quorum", "core/recovery/quorum.go", " && state != Lost", ""},
 	{"r6-copied-log-in-quorum", "engine/replica/recovery_min_term.go", " || r.isLogCopied() ||", " ||"},

@@ -109,17 +109,6 @@ func measureLoads(s *simulation, duration time.Duration, loads ...*openLoad) {
 	s.runFor(duration)
 }
 
-func sumCounter(s *simulation, getCounter func(status.Counters) uint64) (total uint64) {
-	for _, p := range s.listProcesses() {
-		total += getCounter(p.engine.GetStatus().Counters)
-	}
-	return total
-}
-
-func countElections(s *simulation) uint64 {
-	return sumCounter(s, func(c status.Counters) uint64 { return c.ElectionCount })
-}
-
 func TestPausedHolderCatchesUpUnderLoad(t *testing.T) {
 	t.Parallel()
 	runOnTopology(t, "world8", func(s *simulation) {

@@ -27,6 +27,12 @@ var unitMutations = map[string][]mutation{
 		{"r4-run-with-earlier-time", "core/rangelog/block_summary.go", " || next.VisibleAt < previous.VisibleAt", ""},
 		{"r4-run-with-earlier-proposal", "core/rangelog/block_summary.go", " || next.GetProposalTime() < previous.GetProposalTime()", ""},
 	},
+	"TestGenerationIsRepeatedOnlyAfterLateAnswer": {
+		{"r6-repeated-generation-without-first-answer", "core/recovery/generation.go", "known == p.proposed && slices.Contains(p.acceptors, from)", "known == p.proposed"},
+	},
+	"TestLeavingLeaderChoosesVoterThatKeepsMajority": {
+		{"silent-voters-not-reported", "engine/replica/lease_holder_stream.go", "p.silentVoters = d.ReadSilentVoters()", ""},
+	},
 	"TestLeaseExpiry": {
 		{"r2-no-pause-margin", "core/lease/holder.go", " - g.pauseMargin", ""},
 	},
