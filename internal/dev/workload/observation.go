@@ -17,6 +17,8 @@ type Observation struct {
 	ScheduledTime time.Time
 	Latency       time.Duration // Until the reply, failure or timeout.
 	Outcome       history.Outcome
+	Card          uint64
+	IsFreeze      bool // The write has the card's freeze key.
 }
 
 func (g *generator) reportObservation(r request, outcome history.Outcome, now time.Duration) {
@@ -25,6 +27,9 @@ func (g *generator) reportObservation(r request, outcome history.Outcome, now ti
 		if r.node != nil {
 			address = r.node.address
 		}
-		g.options.Observe(Observation{address, !r.command.isRead(), g.origin.Add(r.scheduledTime), now - r.scheduledTime, outcome})
+		g.options.Observe(Observation{
+			NodeAddress: address, IsWrite: !r.command.isRead(), ScheduledTime: g.origin.Add(r.scheduledTime), Latency: now - r.scheduledTime, Outcome: outcome,
+			Card: uint64(r.key.getCard()), IsFreeze: !r.command.isRead() && r.key.getField() == freezeField,
+		})
 	}
 }

@@ -102,7 +102,7 @@ func measureWindows(samples *sampleLog, windows []*window) []Row {
 			row.addTouchedSample(s, w)
 		case !s.mayUseFaultedVoter:
 			row.addUntouchedSample(s, w)
-			if s.kind != writeSample && s.neighborOutage == nil {
+			if s.kind != writeSample && s.neighborOutage == nil && !s.mayAwaitFreeze {
 				key := windowNode{s.windowIndex, s.node}
 				if reads[key] == nil {
 					reads[key] = &localReads{}
@@ -150,7 +150,7 @@ func (row *Row) addUntouchedSample(s locatedSample, w *window) {
 	latency := workload.Milliseconds(s.milliseconds)
 	if s.kind == purchaseReadSample {
 		row.CheckCount++
-		if s.neighborOutage == nil {
+		if s.neighborOutage == nil && !s.mayAwaitFreeze {
 			row.SlowestCheck = max(row.SlowestCheck, latency)
 		}
 	}

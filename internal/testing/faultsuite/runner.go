@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -87,7 +88,12 @@ func newRunner(cluster *devcluster.Manifest, options Options, scratchDirectory s
 
 func (r *runner) runLoad(ctx context.Context, episodes iter.Seq[episode]) (*Report, error) {
 	allClients := r.newAllConsistencyClients()
+	freezes := coldFreezes{cards: map[uint64]*cardActivity{}}
+	hasDefaultUrgentKeys := !slices.ContainsFunc(r.options.Cluster.Settings, func(setting string) bool { return strings.HasPrefix(setting, "visibility.urgent_keys") })
 	r.load.Observe = func(observation workload.Observation) {
+		if hasDefaultUrgentKeys {
+			freezes.addObservation(observation)
+		}
 		kind := purchaseReadSample
 		if observation.IsWrite {
 			kind = writeSample
@@ -111,6 +117,7 @@ func (r *runner) runLoad(ctx context.Context, episodes iter.Seq[episode]) (*Repo
 	if load == nil {
 		return nil, err
 	}
+	freezes.markSamples(r.samples, r.samples.getTime())
 	report := &Report{
 		Rows: measureWindows(r.samples, r.windows), Violations: load.Violations, Problems: slices.Concat(r.problems, load.Problems),
 		CheckCount: load.Total.Checks.Count, WriteCount: load.Total.Writes.Count, ReadBackCount: load.ReadBackCount, ConsistencyCounts: map[string]int{},

@@ -27,6 +27,8 @@ type sample struct {
 	milliseconds float32 // Until the reply, failure or timeout.
 	kind         sampleKind
 	isFailure    bool
+	// mayAwaitFreeze exempts a check from the limits on local reads, but not from those on all reads.
+	mayAwaitFreeze bool
 }
 
 func (s sample) isConsistencyCommand() bool {
@@ -73,7 +75,7 @@ func (l *sampleLog) addSample(address string, kind sampleKind, start time.Time, 
 	node := l.nodesByAddress[address]
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
-	node.samples = append(node.samples, sample{start.Sub(l.origin), float32(latency.Seconds() * 1000), kind, isFailure})
+	node.samples = append(node.samples, sample{start.Sub(l.origin), float32(latency.Seconds() * 1000), kind, isFailure, false})
 }
 
 // computeP99 reorders latencies, which must not be empty.

@@ -98,9 +98,6 @@ func Run(ctx context.Context, options Options) (_ *Report, err error) {
 		return nil, err
 	}
 	options.Cluster.Directory = filepath.Join(scratchDirectory, "cluster")
-	// The limits on checks are those of scheduled writes, and the load's freezes of rarely read cards would make reads wait
-	// without any fault. Half of the probe's freezes stay urgent, so that it tests both scheduled and unscheduled writes.
-	options.Cluster.Settings = append([]string{fmt.Sprintf("visibility.urgent_keys=[%q]", workload.EvenProbeKeyPattern)}, options.Cluster.Settings...)
 	cluster, err := devcluster.Start(ctx, options.Cluster)
 	if err != nil {
 		return nil, err

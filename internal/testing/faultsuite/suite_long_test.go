@@ -4,6 +4,7 @@ package faultsuite
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -73,6 +74,9 @@ func TestScenariosWithCompressedValues(t *testing.T) {
 	runSuite(t, Options{Values: workload.CardValues, KeyCount: 3 * 5 * 2 * compression.DefaultSampleCount, Scenarios: []string{"vv-wipe", "all-reboot"}})
 }
 
+// The other tests have the default urgent_keys. Here the load's freezes and half of the probe's are scheduled, so no check may wait for one.
 func TestRandomFaults(t *testing.T) {
-	runSuite(t, Options{RandomDuration: 40 * time.Second})
+	runSuite(t, Options{
+		Cluster: devcluster.Options{Settings: []string{fmt.Sprintf("visibility.urgent_keys=[%q]", workload.EvenProbeKeyPattern)}}, RandomDuration: 40 * time.Second,
+	})
 }
