@@ -56,31 +56,22 @@ func (p *pipeline) submitBatchUnlocked() {
 	}
 }
 
-// splitRejectedTask queues the requests of t again in their order, after their transaction had no effect. Each becomes a task, so that
-// they run concurrently. If two share a key, that would take a write latency for each, so t is split into halves instead.
+// splitRejectedTask queues the requests of t again in their order, after their transaction had no effect. Each becomes a task, and
+// they run concurrently also on one key, since a write latency for each would exceed their timeout.
 func (o *keyOrder) splitRejectedTask(t *task) {
-	keyCount, chunkLength := 0, 1
-	for _, request := range t.requests {
-		keyCount += len(request.Keys)
-	}
-	if keyCount > len(t.keys) {
-		chunkLength = (len(t.requests) + 1) / 2
-	}
 	laterTasks := make(map[*keyUsage]*task)
 	for _, usage := range t.usages {
 		if usage.lastAdded != t {
 			laterTasks[usage] = usage.lastAdded
 		}
 	}
-	var tasks []*task
+	tasks := make([]*task, len(t.requests))
 	for index, request := range t.requests {
-		if index%chunkLength == 0 {
-			tasks = append(tasks, &task{
-				sequence: t.sequence, isWrite: true, isExclusive: true, writeSequence: t.writeSequence, writeIndex: t.writeIndex, refusal: t.refusal,
-			})
+		tasks[index] = &task{
+			sequence: t.sequence, isWrite: true, isLogged: request.IsReadOnly, writeSequence: t.writeSequence, writeIndex: t.writeIndex, refusal: t.refusal,
 		}
-		tasks[len(tasks)-1].appendRequest(request, t.parts[index])
-		o.addKeys(tasks[len(tasks)-1], request)
+		tasks[index].appendRequest(request, t.parts[index])
+		o.addKeys(tasks[index], request)
 	}
 	for usage, later := range laterTasks {
 		usage.lastAdded = later

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/redis/command"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 // requireKeyCounts completes the next submissions, which must have those numbers of keys.
@@ -84,8 +83,7 @@ func TestRejectedTransactionKeepsOrderOfRepeatedKey(t *testing.T) {
 	client := site.dialInBulkMode(t)
 	site.completeRequests(site.sendBehindHeldWrite(t, client, "INCR {a}n", "INCR {a}n", "SET {a}1 1", "INCR {a}n", "GET {a}n", "DEL {a}2"))
 	site.refuseRequests(t, 1, []byte("-OOM test\r\n"))
-	site.requireKeyCounts(t, 2)
-	site.requireKeyCounts(t, 2)
+	site.requireKeyCounts(t, 1, 1, 1, 1, 1)
 	client.expectReplies(":1", ":2", "+OK", ":3", "3", ":0")
 }
 
@@ -112,7 +110,7 @@ func TestBulkWritesOfRepeatedKeyAllGetOutOfMemory(t *testing.T) {
 	for range commandCount {
 		replyCounts[client.readReply()]++
 	}
-	assert.Equal(knownissue.ExpectFailure(t, "bulk-repeated-key-hides-oom"), map[string]int{"-OOM test": commandCount}, replyCounts)
+	assert.Equal(t, map[string]int{"-OOM test": commandCount}, replyCounts)
 }
 
 func TestBatchIsSubmittedBeforeBackpressure(t *testing.T) {

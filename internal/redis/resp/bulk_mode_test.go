@@ -108,6 +108,7 @@ func TestCombinedBulkWritesAreSplitAtTheReplyLimit(t *testing.T) {
 	const readCount = 2*command.MaxReplySize/command.MaxValueSize + 1
 	site := startSite(t, Options{AnswerTimeout: testTimeout})
 	client, value := site.dialInBulkMode(t), strings.Repeat("v", command.MaxValueSize)
+	client.runScript(fmt.Sprint("CLIENT DEADLINE ", maxDeadlineMilliseconds, " => [...")) // The BulkWindow would start with fewer commands.
 	first := site.sendBehindHeldWrite(t, client, append([]string{"SET a " + value}, slices.Repeat([]string{"GETEX a EX 60"}, readCount)...)...)
 	site.releaseRequests()
 	site.completeRequests(first)
@@ -133,11 +134,14 @@ func TestBulkWriteSharesNoTransactionWithALaterClientDeadline(t *testing.T) {
 	setDeadline := fmt.Sprint("CLIENT DEADLINE ", time.Duration(deadline).Milliseconds())
 	site.completeRequests(site.sendBehindHeldWrite(t, client, "SET a 0", setDeadline, "SET a 1", "SET a 2", "CLIENT DEADLINE 0", "SET a 3", setDeadline, "MSET a 4 {a}b 4"))
 	site.refuseRequests(t, 1, []byte("-ERR limit\r\n"))
-	for isLast := false; !isLast; {
-		write := site.takeRequests(t, 1)[0]
-		site.completeRequests(write)
-		if isLast = slices.ContainsFunc(write.request.Keys, func(key []byte) bool { return string(key) == "{a}b" }); isLast {
-			require.LessOrEqual(t, write.request.Deadline, deadline)
-		}
-	}
+	var last *command.Request
+	waitUntil(t, func() bool {
+		site.answerHeldRequests(func(write submission) {
+			if site.completeRequests(write); slices.ContainsFunc(write.request.Keys, func(key []byte) bool { return string(key) == "{a}b" }) {
+				last = write.request
+			}
+		})
+		return last != nil
+	})
+	require.LessOrEqual(t, last.Deadline, deadline)
 }

@@ -31,7 +31,7 @@ type slotQueue struct {
 // is a write of all its keys.
 //
 // In bulk mode every task is exclusive: it runs alone on its keys. The commands that wait behind it share one task, as a
-// transaction. See writeSequence for the order of writes that are submitted again.
+// transaction. Only the parts of a rejected transaction are not exclusive. See writeSequence for the order of writes that are submitted again.
 type keyOrder struct {
 	usages map[string]*keyUsage
 	queues map[topology.Slot]*slotQueue
@@ -207,7 +207,9 @@ func (o *keyOrder) takeFirstTask(q *slotQueue) *task {
 		slices.ContainsFunc(first.usages, func(usage *keyUsage) bool { return usage.hasStartedRead }) {
 		return nil
 	}
-	first.isLogged = followsWrite && !first.isWrite
+	if !first.isWrite {
+		first.isLogged = followsWrite
+	}
 	q.tasks[0], q.tasks = nil, q.tasks[1:]
 	return first
 }

@@ -88,7 +88,7 @@ func (o *keyOrder) requeueTasks(tasks ...*task) {
 func (p *pipeline) handleWriteReply(t *task, reply []byte) {
 	switch outcome := protocol.ClassifyReply(reply); {
 	case t.writeSequence != nil && command.IsResubmittable(reply):
-		if t.refusal = reply; !t.isExclusive {
+		if t.refusal = reply; !p.isBulkMode {
 			t.refusal = fmt.Appendf(nil, "%s; %s\r\n", bytes.TrimSpace(reply), bulkModeRemedy)
 		}
 		if t.isOvertaken() || !p.canResubmit(t) {
