@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/redis/resp"
 	"github.com/leasekv/leasekv/internal/testing/stalltest"
 )
 
@@ -16,7 +17,7 @@ func TestWriteThatWaitedForTheWindowIsNotSentAfterItsClientHasClosed(t *testing.
 				c := startProxy(t, withShortTimeout)
 				c.nodes[0].hasDeadlines.Store(true)
 				// The second write fills the window.
-				first, second := "SET bar 1", "MSET"+strings.Repeat(" bar "+strings.Repeat("v", minBulkWindowSize/2), 3)
+				first, second := "SET bar 1", "MSET"+strings.Repeat(" bar "+strings.Repeat("v", resp.MinBulkWindowSize/2), 3)
 				client := c.connectBulkUser(first, second, "SET foo active")
 				held := c.nodes[0].expectCommands(first, second)
 				held.sendReplies("+OK")

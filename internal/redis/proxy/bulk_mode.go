@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"bytes"
-	"time"
 
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
@@ -36,30 +35,4 @@ func (s *session) handleClientPriority(arguments [][]byte) (err error) {
 		err = command.NewArityError("client|priority")
 	}
 	return err
-}
-
-const (
-	// minBulkWindowSize is the size of the writes that an idle leader admits in a second. Each counts writeOverhead more.
-	minBulkWindowSize = 2 << 20
-	writeOverhead     = 2 << 10
-)
-
-// bulkWindow is the flow control of bulk mode. A write's deadline runs while a node's backpressure holds it in a link,
-// so the window limits the unanswered writes to what the nodes complete in a third of their timeout.
-type bulkWindow struct{ usedSize, extraSize int }
-
-func (w *bulkWindow) hasCapacity() bool { return w.usedSize < minBulkWindowSize+w.extraSize }
-
-func (w *bulkWindow) addWrite(r request) { w.usedSize += len(r.payload) + writeOverhead }
-
-func (w *bulkWindow) removeWrite(r request) {
-	size := len(r.payload) + writeOverhead
-	switch w.usedSize -= size; {
-	case w.usedSize == 0:
-		w.extraSize = 0
-	case time.Since(r.startedAt) > r.timeout/3:
-		w.extraSize = max(w.extraSize-size/2, 0)
-	default:
-		w.extraSize = min(w.extraSize+size, max(w.extraSize, 2*w.usedSize))
-	}
 }

@@ -47,3 +47,18 @@ func TestBulkLoadPipelinesIndependentAndCombinableWritesOfOneSlot(t *testing.T) 
 		client.expectReplies(replies...)
 	}
 }
+
+func TestBulkLoadSendsFewWritesOfUnknownWorkUntilSomeComplete(t *testing.T) {
+	const initialCount = 16
+	c := startProxy(t, withoutHedging)
+	var pipeline []string
+	for index := range 2 * initialCount {
+		pipeline = append(pipeline, fmt.Sprintf("EXPIRE {bar}%d 60", index))
+	}
+	client, replies := c.connectBulkUser(pipeline...), slices.Repeat([]string{":1"}, initialCount)
+	link := c.nodes[0].expectCommands(pipeline[:initialCount]...)
+	c.expectNoCommand()
+	link.sendReplies(replies...)
+	c.nodes[0].expectCommands(pipeline[initialCount:]...).sendReplies(replies...)
+	client.expectReplies(slices.Repeat(replies, 2)...)
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/redis/resp"
 	"github.com/leasekv/leasekv/internal/redis/routing"
 	"github.com/leasekv/leasekv/internal/testing/stalltest"
 )
@@ -75,7 +76,7 @@ func TestTLSRecordsBehindAnUncertainWriteDoNotOvertakeIt(t *testing.T) {
 
 func TestBulkLoadIsLimitedToAWindow(t *testing.T) {
 	c := startProxy(t, withoutHedging)
-	write := "SET bar " + strings.Repeat("v", minBulkWindowSize/2)
+	write := "SET bar " + strings.Repeat("v", resp.MinBulkWindowSize/2)
 	client := c.connectBulkUser(write, write, "SET bar 3")
 	held := c.nodes[0].expectCommands(write, write)
 	c.expectNoCommand()

@@ -45,6 +45,7 @@ type request struct {
 	timeout        time.Duration
 	clientDeadline time.Duration // That of clientState when the command was read.
 	bulkEntry      bulkEntry
+	windowTicket   resp.WindowTicket
 }
 
 type slotState struct {
@@ -73,7 +74,9 @@ type ordering struct {
 	// receivedAt is when the current input was read, or when the session last resumed after backpressure or an earlier read.
 	receivedAt time.Time
 	arrivals   *resp.ArrivalTracker
-	bulkWindow bulkWindow
+	bulkWindow resp.BulkWindow
+	// workKind is that of the current command, in bulk mode.
+	workKind   resp.WorkKind
 	bulkQueues bulkQueues
 	// keyspaceVersion is that under which all unanswered requests were located.
 	keyspaceVersion  routing.KeyspaceVersion
@@ -165,7 +168,7 @@ func (s *session) submitRequest(r request, required *link) {
 		s.receivedAt = time.Now()
 	}
 	if s.setTimeout(&r, required != nil); r.isWrite && s.isBulkMode() {
-		s.bulkWindow.addWrite(r)
+		r.windowTicket = s.bulkWindow.AddWrite(time.Now(), s.workKind, len(r.payload))
 	} else if r.isLateWrite() {
 		s.arrivals.RecordExpiry()
 	}

@@ -232,7 +232,7 @@ func (s *session) executeCommands(parser *protocol.Parser, input []byte) (unpars
 		if input = input[size:]; len(arguments) > 0 {
 			if s.waitUntil(func() bool {
 				return len(s.calls.elements) < maxPipelineDepth && s.getMemorySize() < s.getMemoryLimit() &&
-					s.bulkWindow.hasCapacity() && s.bulkQueues.hasCapacity()
+					s.bulkWindow.HasCapacity() && s.bulkQueues.hasCapacity()
 			}) {
 				s.receivedAt = time.Now()
 			}
@@ -241,6 +241,9 @@ func (s *session) executeCommands(parser *protocol.Parser, input []byte) (unpars
 			}
 			if len(input) > 0 {
 				s.resends.recordInput(math.MaxUint64) // The command may be refused at once.
+			}
+			if s.isBulkMode() {
+				s.workKind = resp.GetWorkKind(arguments)
 			}
 			s.executeCommand(arguments)
 		}
@@ -330,8 +333,8 @@ func (s *session) answerRequest(r request, reply []byte) {
 	if protocol.ClassifyReply(reply) == protocol.Uncertain {
 		s.recordUncertainCall(r)
 	}
-	if r.isWrite && s.isBulkMode() {
-		s.bulkWindow.removeWrite(r)
+	if r.windowTicket != 0 {
+		s.bulkWindow.FinishWrite(time.Now(), r.windowTicket, s.proxy.options.AnswerTimeout)
 	}
 	s.bulkQueues.removeRequest(r)
 	r.call.replies[r.index] = reply

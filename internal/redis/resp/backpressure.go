@@ -149,7 +149,7 @@ func (p *pipeline) hasCapacity() bool {
 	// A connection that multiplexes single writes gets refusals instead of a pause, which would delay all its callers.
 	mayPause := p.isBulkMode || p.isSendingBatches()
 	if p.depth >= options.MaxPipelineDepth || p.memorySize >= options.MaxConnectionMemory ||
-		p.delayedWriteCount > 0 || p.order.hasFullQueue() || mayPause && p.queuedWrites.hasReachedShare(maxQueuedWriteSize) ||
+		p.delayedWriteCount > 0 || !p.bulkWindow.HasCapacity() || p.order.hasFullQueue() || mayPause && p.queuedWrites.hasReachedShare(maxQueuedWriteSize) ||
 		p.waitingReads.size >= minWaitingReadCount && p.waitingReads.hasReachedShare(maxWaitingReadCount) ||
 		p.waitingReads.size > 0 && p.memorySize >= max(minBlockedReplySize, maxBlockedReplySize/int(p.waitingReads.userCount.Load())) {
 		return false
@@ -169,6 +169,17 @@ func (p *pipeline) hasCapacity() bool {
 	}
 	p.memoryTimer.Reset(retryDelay)
 	return false
+}
+
+// enterBulkWindow omits the writes of a client that states deadlines, which would keep running during a pause. It also omits
+// those whose size shows their work, since the Backend's queue reports a backlog of them sooner.
+func (p *pipeline) enterBulkWindow(pending *pendingReply, request *command.Request, arguments [][]byte) {
+	if !p.isBulkMode || p.hasClientDeadline || request.IsReadOnly {
+		return
+	}
+	if kind := GetWorkKind(arguments); kind != proportionalWork {
+		pending.windowTicket = p.bulkWindow.AddWrite(time.Now(), kind, request.GetExpandedSize())
+	}
 }
 
 // AddQueuedWrites implements command.QueueObserver.

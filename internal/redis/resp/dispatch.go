@@ -188,6 +188,6 @@ func (c *connection) submitRequests(merge func([][]byte) []byte, requests ...*co
 	c.isLastCommandWrite = c.mayResend() && !requests[0].IsReadOnly
 	c.updateBulkMode()
 	pending := &pendingReply{merge: merge, receivedAt: c.getReceiveTime(), deadline: c.computeDeadline(!requests[0].IsReadOnly)}
-	c.pipeline.enqueueRequests(pending, requests, c.mayResend())
+	c.pipeline.enqueueRequests(pending, requests, c.parser.Arguments, c.mayResend())
 	return pending
 }

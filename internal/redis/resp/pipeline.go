@@ -33,6 +33,7 @@ type pendingReply struct {
 	// These belong to resendGuard.
 	isGuarded, forbidsResend bool
 	memorySize               int
+	windowTicket             WindowTicket
 	// These are set when lastPart finishes the command.
 	lastPart  *part
 	duration  time.Duration
@@ -74,6 +75,7 @@ type pipeline struct {
 	delayedWriteCount          int
 	memoryTimer                *time.Timer
 	batches                    batchDetector
+	bulkWindow                 BulkWindow
 	hasClientDeadline          bool // At the last request.
 	// isBulkMode changes only while no request is unfinished, and only in the connection's goroutine.
 	isBulkMode bool
@@ -133,7 +135,8 @@ func (p *pipeline) enqueueReply(reply []byte, memorySize int) {
 }
 
 // enqueueRequests queues the reply to a command that consists of requests, and submits those that need not wait.
-func (p *pipeline) enqueueRequests(pending *pendingReply, requests []*command.Request, mayResend bool) {
+// arguments are those of the command that has just been read.
+func (p *pipeline) enqueueRequests(pending *pendingReply, requests []*command.Request, arguments [][]byte, mayResend bool) {
 	pending.parts, pending.unfinishedCount, pending.isLocalRead = make([]part, len(requests)), len(requests), true
 	for index := range pending.parts {
 		pending.parts[index] = part{pending: pending, request: requests[index]}
@@ -151,6 +154,7 @@ func (p *pipeline) enqueueRequests(pending *pendingReply, requests []*command.Re
 	p.hasClientDeadline = p.clientDeadline != 0
 	p.batches.addRequests(len(requests), pending.receivedAt)
 	p.appendPending(pending)
+	p.enterBulkWindow(pending, requests[0], arguments)
 	if isLate {
 		for index := range pending.parts {
 			p.answerPart(&pending.parts[index], EncodeLateWrite(p.isBulkMode), false)

@@ -231,6 +231,9 @@ func (p *pipeline) answerPart(answered *part, reply []byte, isLocal bool) {
 	if pending.unfinishedCount--; pending.unfinishedCount > 0 {
 		return
 	}
+	if pending.windowTicket != 0 {
+		p.bulkWindow.FinishWrite(time.Now(), pending.windowTicket, p.server.options.AnswerTimeout)
+	}
 	if pending.isLocalRead {
 		p.localReadCount.Add(1)
 	}

@@ -6,11 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/redis/command"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 // runBudgetScript starts script when voters 1 to 3 and holders 4 and 5 serve. The simulator charges no time for an
@@ -95,32 +93,4 @@ func TestLeaderThrottlesSlowPatternMatches(t *testing.T) {
 	require.Positive(t, slowScans.successCount)
 	require.LessOrEqual(t, slowScans.successCount, maxRunCount)
 	require.Equal(t, replyCounts{successCount: callCount}, laterScans)
-}
-
-// A connection gets backpressure while its writes wait for admission, but the leader refuses these after their admission.
-func TestBulkScriptsWaitForTheirBudget(t *testing.T) {
-	const callCount = 100 // The budget has room for them within half of the timeout.
-	var replies []string
-	runBudgetScript(t, func(s *simulation) {
-		origin := s.getNode(4).process
-		for range callCount {
-			request, err := command.Parse(2, encodeArguments("EVAL", "for i = 1, 150000 do end return 1", "1", "bulk"))
-			s.requireNoError(err)
-			request.Priority = command.LowPriority
-			origin.callEngine(localSource, func() {
-				origin.engine.Submit(request, func(reply []byte, _ bool) { replies = append(replies, string(reply)) })
-			})
-		}
-		s.runFor(answerTimeout)
-	})
-	require.Len(t, replies, callCount)
-	require.Equal(t, formatInteger(1), replies[0])
-	refusalCount := 0
-	for _, reply := range replies {
-		if reply != formatInteger(1) {
-			require.Contains(t, reply, "TRYAGAIN the leader of the key's range is overloaded")
-			refusalCount++
-		}
-	}
-	assert.Zero(knownissue.ExpectFailure(t, "bulk-scripts-get-no-backpressure"), refusalCount)
 }
