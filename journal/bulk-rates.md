@@ -63,7 +63,7 @@ A restore gains more, because a file of a backup has the keys of one range. The 
 The test of the split found that `OOM` was not among its causes, so a delete failed with the new key beside it.
 
 A rejected transaction was first halved, and its halves ran one after another. Under `OOM` at a site 300 ms from the voters, 46 of a batch's 64 writes then got `TRYAGAIN` after 15 s, deletes and overwrites among them.
-Commands that share no key with another now run concurrently after a rejection. Those of a repeated key are still halved, so under `OOM` a long run of them can time out.
+The commands now run concurrently after a rejection, [also those of a repeated key](bugs/bulk-repeated-key-hides-oom.md).
 
 **150,000 keys a second is not shown.** The node's two engines were busy for 50 to 90% of the time, and admission kept the rate there. They take a third of its CPU time, so the rate grows with the shards and nodes.
 At the quieter figures, 60 µs in the node and 36 in the command, that rate needs 15 CPUs. Compression of card records adds three fifths to the node's part.

@@ -26,7 +26,6 @@
 |---|---|---|---|
 | [`overload-delays-urgent-writes`](admission-queue.md#the-latency-of-urgent-writes) | `TestOverloadDelaysNoUrgentWrite`, `TestHotSlotFailsNoUrgentWriteAtALaggingHolder` | Attempt failed |  |
 | [`full-index-refuses-overwrites`](bugs/full-index-refuses-overwrites.md) | `TestFullIndexRefusesNoOverwrite` | Attempt failed |  |
-| [`bulk-expire-gets-no-backpressure`](bugs/bulk-expire-gets-no-backpressure.md) | `TestBulkPipelineOfSmallCommandsOutlastsSlowAdmission` | Attempt failed | A window let writes outlive their client |
 | [`timeout-waits-for-silent-node`](bugs/changes-timeout-ends-late.md) | `TestReadFromSilentNodeEndsAtTimeout` | Attempt failed | Fixed for the start and for `export` |
 | [`proxy-discards-large-replies`](bugs/proxy-discards-large-replies.md) | `TestLargeReadsBetweenWritesOfTheirSlotSucceed` | Attempt failed | Partly fixed |
 | [`proxy-large-reads-exceed-answer-timeout`](bugs/concurrent-large-reads-time-out.md) | `TestReadsBehindASlowTransferOfLargeRepliesWaitForIt` | Argued only | The alternative is the refusal that this wait replaced |

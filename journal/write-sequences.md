@@ -38,8 +38,7 @@ Before these changes, 2 of 5 such loads had errors. With a logged refusal only f
 
 `OOM` does not interrupt a sequence, or a full cluster would answer one batch of a hash tag for each write latency. A batch that gets `OOM` while a later one of its slot succeeds is therefore not split, and all its commands get `OOM`.
 
-A rejected transaction was split by shared keys, which also reordered its commands. It is now split into single commands, or into halves if two share a key.
-That doubles the round trips of the known issue `bulk-repeated-key-hides-oom`.
+A rejected transaction was split by shared keys, which also reordered its commands. It is now split into [single commands](bugs/bulk-repeated-key-hides-oom.md).
 
 **Cost.** About 15 bytes in the proposal of a bulk write, and a map lookup at each hop. A refusal of a bulk write that has waited at the leader is also a log entry.
 In four alternating runs on a busy machine, the load above took 10.8 to 18.1 s, against 9.8 to 16.7 s at ef148fdb, which reordered 4 to 110 hash tags.
