@@ -32,3 +32,7 @@ The others were ready again within about 15 s of a load's end, which fits the ea
 
 Smaller finds: a node verifies the certificate chain of each admin connection to its neighbors every second, which took 2% of a core in a site of 25. chronyd did not reach 0.2 ms within 90 s on 7 of the 90 machines.
 The run held 580 cores for 10 minutes, of which a failed start wasted four.
+
+## The second question
+
+With the two fixes, does the same cluster carry a tenth of the peak, stay ready, and survive a pause, a restart and a voter site's partition?
