@@ -36,3 +36,24 @@ The run held 580 cores for 10 minutes, of which a failed start wasted four.
 ## The second question
 
 With the two fixes, does the same cluster carry a tenth of the peak, stay ready, and survive a pause, a restart and a voter site's partition?
+
+One run of `44cf3c32` on other machines, of which the median lost 6 to 16% to steal, and a tenth over 27 to 50%. It held 580 cores for 7 minutes.
+
+| | First run | Second run |
+|---|---|---|
+| Idle share of the median machine before the bootstrap | 6% | 32 to 52%, while the nodes started |
+| Preload in bulk mode | 300,000 keys had not ended after 50 s | 150,000 keys in 25 s. Up to 980 nodes were unready in its first 8 s |
+| Writes a second | 1,200, with up to 520 unready nodes | 6,012, beside 300,000 reads, with 44 to 114 |
+| Why those were unready | No lease or leader | Nearly all were excluded for a lack of CPU |
+| Bytes a second from a voter's machine | Up to 89 MB, with 9 to 17% dropped | 21 to 26 MB at the seven sampled ones, with none dropped |
+| Entries that arrived twice | 20 to 40% | 1 to 6% |
+
+| Fault | Failed writes and checks elsewhere | Slowest write elsewhere | Failed writes at the site |
+|---|---|---|---|
+| A non-voter paused for 10 s | 0 | 2,810 ms | 0 |
+| A voter killed, and started 10 s later | 0 | 2,309 ms | 1 |
+| A voter site cut off for 12 s | 0 | 2,589 ms | 54 |
+
+The check limit held at 24 of the 40 sites, and the history had no violation, with a clock error of 50 ms allowed. In all, 390 of 782,000 writes and 3,907 of 13 million checks failed, the latter all at London.
+There one voter machine lost its connections in the last seconds of the load, after a burst of steal, and had not recovered two minutes later. Its read-back failed. Its dials still saturated its tunnel, so they [now back off](bugs/dials-prolong-congestion.md).
+Under such loss a node also concludes that TCP is blocked, and closes all connections to that peer, which adds dials. That is unchanged.

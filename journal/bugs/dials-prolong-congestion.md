@@ -8,8 +8,9 @@ Before the bootstrap, 997 of the 1,000 nodes were congested and the median machi
 **Cause.** A dial starts another attempt every 90 ms, so that a partition ends quickly. But each channel dialled by itself, with a second dial to measure the segment size: up to 78 attempts a second for each peer, from both sides.
 Once those queue for longer than their timeout, none succeeds. Before the bootstrap, each channel also repeated a whole TLS handshake every 90 ms.
 
-**Fix.** The dials of one peer share one repeated attempt in each 90 ms. Any connection to or from that peer grants each of them one more. Handshakes without a cluster ID back off to one a second, until the node joins.
+**Fix.** The dials of one peer share one repeated attempt in each 90 ms. Any connection to or from that peer grants each of them one more. A second run still had one such machine, at 4,400 connections a second, so the interval now also grows to 1/32 of the outage, up to 1 s. No run has tried that.
+Handshakes without a cluster ID back off to one a second, until the node joins.
 
-**Tests.** `TestDialsOfSilentAddressShareTheirAttempts` had 65 sockets where it allows 25, and `TestHandshakesBackOffUntilTheBootstrap` failed too.
+**Tests.** `TestDialsOfSilentAddressShareTheirAttempts` had 65 sockets where it allows 25, and `TestHandshakesBackOffUntilTheBootstrap` failed too. `TestAttemptsBackOffDuringALongOutage` covers the growth.
 
-**Cost.** After a partition, all but one of a peer's connections open up to one round trip and 90 ms later. A node that is not dialled can join up to a second after the bootstrap.
+**Cost.** After a partition, all but one of a peer's connections open up to one round trip and 90 ms later, and the first up to 3% of its duration later. A node that is not dialled can join up to a second after the bootstrap.

@@ -5,13 +5,21 @@ import (
 	"time"
 )
 
-// DialPacer lets all dials of one silent address together repeat one attempt in each RedialInterval. A node has several
-// dials for each of up to hundreds of peers, whose attempts would otherwise keep a congested path congested.
+const (
+	// The interval between repeated attempts grows to a backoffDivisor-th of the time for which they have been needed, which
+	// bounds the share by which they prolong an outage. A pause of backoffResetDelay ends that time.
+	backoffDivisor     = 32
+	maxAttemptInterval = time.Second
+	backoffResetDelay  = 3 * time.Second
+)
+
+// DialPacer lets all dials of one silent address together repeat one attempt in each RedialInterval, and later fewer. A node has
+// several dials for each of up to hundreds of peers, whose attempts would otherwise keep a congested path congested.
 // It is safe for concurrent use.
 type DialPacer struct {
-	mutex         sync.Mutex
-	nextAttemptAt time.Time
-	answerCount   uint64
+	mutex                         sync.Mutex
+	firstAttemptAt, nextAttemptAt time.Time
+	answerCount                   uint64
 }
 
 // RecordAnswer grants each dial in progress one attempt, because a connection shows that the path works.
@@ -36,7 +44,11 @@ func (p *DialPacer) newAdmission() func(now time.Time) bool {
 		if now.Before(p.nextAttemptAt) {
 			return false
 		}
-		p.nextAttemptAt = now.Add(RedialInterval * 9 / 10) // The next tick of a sole dial may be slightly early.
+		if now.Sub(p.nextAttemptAt) > backoffResetDelay {
+			p.firstAttemptAt = now
+		}
+		interval := min(max(now.Sub(p.firstAttemptAt)/backoffDivisor, RedialInterval), maxAttemptInterval)
+		p.nextAttemptAt = now.Add(interval - RedialInterval/10) // The next tick of a sole dial may be slightly early.
 		return true
 	}
 }

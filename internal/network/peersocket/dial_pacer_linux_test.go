@@ -63,3 +63,22 @@ func TestAnswerGrantsEachDialOneAttempt(t *testing.T) {
 	require.Equal(t, []bool{true, true, false, false}, []bool{admitFirst(now), admitSecond(now), admitFirst(now), admitSecond(now)})
 	require.True(t, admitSecond(now.Add(RedialInterval)))
 }
+
+func TestAttemptsBackOffDuringALongOutage(t *testing.T) {
+	pacer, now := new(DialPacer), time.Now()
+	admitAttempt := pacer.newAdmission()
+	countAttempts := func(tickCount int) (attemptCount int) {
+		for range tickCount {
+			if now = now.Add(RedialInterval); admitAttempt(now) {
+				attemptCount++
+			}
+		}
+		return attemptCount
+	}
+	require.Equal(t, 30, countAttempts(30))
+	countAttempts(400)
+	pacer.RecordAnswer() // A congested path lets some attempts through.
+	require.InDelta(t, 10, countAttempts(100), 1)
+	now = now.Add(2 * backoffResetDelay)
+	require.Equal(t, 30, countAttempts(30))
+}
