@@ -192,6 +192,8 @@ func (r *reader) receiveProbeResult(ctx context.Context, result probeResult) err
 		r.client.adoptCluster(result.reply.Cluster)
 		r.retainedAt = time.Time{}
 		r.probeNodes(ctx) // New holders must retain the history before the former ones stop receiving it.
+	} else if known := r.client.getCluster(); result.reply.Cluster.GetID() == known.GetID() && result.reply.Cluster.ClusterVersion > known.ClusterVersion {
+		r.client.adoptCluster(result.reply.Cluster)
 	}
 	if !slices.EqualFunc(result.reply.KeyPatterns, r.client.initial.KeyPatterns, bytes.Equal) {
 		// A change ends a running response without a cause, and a failed node gets no further request that it could refuse.

@@ -5,8 +5,11 @@
 **Cause.** The fence's indexes count the entries of the global ranges. The writer sent each key to whichever keyspace had it by then, and every version in that keyspace's young log was below those indexes.
 
 **Fix.** From cluster version 10, the index of `SETIFUNCHANGED` names its keyspace, and a leader of another one refuses it. The restore also limits its writer to its keyspace, and fails as soon as it learns of a new one.
-Those two checks are all that version 9 has. They leave the writes that are in flight before the router's next probe, at most 0.5 s, and the restore then fails.
+
+At version 9 those two checks left a window of 0.5 s, which I took for rare. A second tester (a model) undid 37 to 213 of 300 freezes in each of six runs: the reservation collects the restore's writes, and releases them together with the clients'.
+So `keyspace create` now needs version 10, and a restore names the keyspace as soon as it learns of that version, which its probe asks for every 2 s.
+What remains, by reading, is an `upgrade finish` and a whole creation that both fall between two successful probes of one restore.
 
 **Rejected.** Refusing an index above the leader's own needs no new format, but a busy keyspace passes the global index within seconds.
 
-**Tests.** `TestRestoreFailsIfAKeyspaceIsCreatedMeanwhile`, and the scenario `restore-fence-crosses-a-creation` with the mutation `restore-fence-ignores-keyspace`.
+**Tests.** `TestRestoreFailsIfAKeyspaceIsCreatedMeanwhile`, `TestKeyspaceCreationNeedsTheFenceOfRestores`, and the scenario `restore-fence-crosses-a-creation` with the mutation `restore-fence-ignores-keyspace`.

@@ -125,8 +125,8 @@ func checkNodesForKeyspace(cluster *topology.Cluster, keyspace topology.Keyspace
 	for _, node := range cluster.Nodes {
 		if state := statuses[node.ID]; state == nil {
 			return fmt.Errorf("node %s does not answer, and every node must learn of a new keyspace; start, replace or remove it first", node.Name)
-		} else if !topology.ClusterVersion(state.ClusterVersion).SupportsKeyspaces() {
-			return fmt.Errorf("keyspaces need cluster version %d, and node %s has %d; run leasekv upgrade finish", topology.ClusterVersion9, node.Name, state.ClusterVersion)
+		} else if !cluster.WithClusterVersion(topology.ClusterVersion(state.ClusterVersion)).SupportsKeyspaceFence() { // A running restore would write to it.
+			return fmt.Errorf("a new keyspace needs cluster version %d, and node %s has %d; run leasekv upgrade finish", topology.ClusterVersion10, node.Name, state.ClusterVersion)
 		}
 	}
 	return checkKeyspaceVoters(cluster, keyspace, statuses)

@@ -97,3 +97,9 @@ func TestCreationsWithDifferentDefinitionsAreDifferentRequests(t *testing.T) {
 	}
 	require.Len(t, commands, 4)
 }
+
+func TestKeyspaceCreationNeedsTheFenceOfRestores(t *testing.T) {
+	cluster := &topology.Cluster{Nodes: []topology.Node{{ID: 1}}}
+	statuses := Statuses{1: {Settings: status.Settings{ClusterVersion: int(topology.ClusterVersion9)}}}
+	require.ErrorContains(t, checkNodesForKeyspace(cluster, topology.Keyspace{}, statuses), "run leasekv upgrade finish")
+}

@@ -15,10 +15,8 @@ import (
 // the start index. It cannot do so for an absent key, because a range forgets its deletions after about a minute. So the fence
 // follows the deletions itself, and leaves to the leader only those that it has not seen yet.
 type writeFence struct {
-	start   *changestream.Cursor
-	beganAt changestream.Time
-	// indexSuffix names the keyspace whose log the indexes count, if the leaders check that.
-	indexSuffix string
+	start       *changestream.Cursor
+	beganAt     changestream.Time
 	deletedKeys *spill.KeySet
 	// writtenKeys is nil except in the dry run of a resumed restore, which has no leader to compare versions.
 	writtenKeys *spill.KeySet

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -97,6 +98,8 @@ type modelCluster struct {
 	coverageMutex sync.Mutex
 	coverage      changestream.Coverage
 
+	isUpgradeUnfinished atomic.Bool
+
 	id          uint64
 	rangeCount  int
 	keyPatterns []string
@@ -119,7 +122,7 @@ func (c *modelCluster) GetClusterID() uint64     { return c.id }
 func (c *modelCluster) GetRangeCount() int       { return c.rangeCount }
 func (c *modelCluster) GetKeyPatterns() []string { return c.keyPatterns }
 
-func (c *modelCluster) SupportsKeyspaceFence() bool { return true }
+func (c *modelCluster) SupportsKeyspaceFence() bool { return !c.isUpgradeUnfinished.Load() }
 func (c *modelCluster) getLastIndex() uint64        { return uint64(len(c.log) - 1) }
 
 func (c *modelCluster) GetCoverage() changestream.Coverage {

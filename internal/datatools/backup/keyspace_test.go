@@ -117,7 +117,9 @@ func TestRestoreFailsIfAKeyspaceIsCreatedMeanwhile(t *testing.T) {
 	cluster.setValues("in:card", "active")
 	cluster.createBackup(t, store)
 	cluster.setValues("in:card", "")
+	cluster.isUpgradeUnfinished.Store(true) // The upgrade ends during the restore too.
 	_, err := cluster.newRestoreJob(store, func() {
+		cluster.isUpgradeUnfinished.Store(false)
 		cluster.coverageMutex.Lock()
 		defer cluster.coverageMutex.Unlock()
 		cluster.coverage = onlyGlobal

@@ -91,9 +91,6 @@ func (j *RestoreJob) Run(ctx context.Context) (_ *RestoreReport, err error) {
 		return nil, err
 	}
 	defer j.fence.Close()
-	if j.Cluster.SupportsKeyspaceFence() {
-		j.fence.indexSuffix = "@" + j.coverage.GetName()
-	}
 	var follower sync.WaitGroup
 	defer follower.Wait()
 	ctx, j.cancel = context.WithCancelCause(ctx)

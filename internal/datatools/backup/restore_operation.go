@@ -53,7 +53,12 @@ func (o *restoreOperation) AppendCommand(buffer []byte, _ bool) []byte {
 	}
 	buffer = protocol.AppendBulk(protocol.AppendHeader(buffer, protocol.KindArray, argumentCount), name)
 	buffer = protocol.AppendBulk(buffer, o.record.Key)
-	buffer = protocol.AppendBulk(buffer, strconv.FormatUint(o.existingIndex, 10)+o.job.fence.indexSuffix)
+	index := strconv.FormatUint(o.existingIndex, 10)
+	// The index names the keyspace whose log it counts. No keyspace can be created until the leaders check that.
+	if o.job.Cluster.SupportsKeyspaceFence() {
+		index += "@" + o.job.coverage.GetName()
+	}
+	buffer = protocol.AppendBulk(buffer, index)
 	for _, number := range []uint64{o.absentIndex, uint64(o.record.ExpiresAt)} {
 		buffer = protocol.AppendBulk(buffer, strconv.FormatUint(number, 10))
 	}
