@@ -70,7 +70,7 @@ func ParseExpiry(text string) (changestream.Time, error) {
 		normalized = date + "T" + rest
 	}
 	for _, layout := range timeLayouts {
-		if parsed, err := time.Parse(layout, normalized); err == nil && parsed.Year() <= 1 {
+		if parsed, err := time.Parse(layout, normalized); err == nil && (parsed.Year() <= 1 || parsed.Equal(time.Unix(0, 0))) {
 			return 0, fmt.Errorf("expires_at is %q, which looks like an unset time; leave it empty for no expiry", text)
 		} else if err == nil {
 			// A key never expires early, and zero is not a deadline.

@@ -35,6 +35,8 @@ func TestFieldsBesideValueAreIgnored(t *testing.T) {
 
 // Go, Java and .NET print an unset time so. As a deadline, it would delete the key under --overwrite.
 func TestUnsetTimeIsNoDeadline(t *testing.T) {
-	_, err := ParseExpiry("0001-01-01T00:00:00Z")
+	_, err := ParseExpiry("1970-01-01T01:00:00+01:00")
+	require.ErrorContains(t, err, "unset time")
+	_, err = ParseExpiry("0001-01-01T00:00:00Z")
 	require.ErrorContains(t, err, "unset time")
 }
