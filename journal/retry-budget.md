@@ -21,9 +21,9 @@ Each row is one run on a machine with a load average of 55 to 75, so only large 
   Now a success earns one token and returns its own, and a refusal costs four.
 - **Waiting, not failing.** A write without a token waits until its deadline, because after a failover every write needs a retry, and there is capacity for them.
 - **Newest first.** An attempt that is unanswered at its deadline makes a refused write uncertain, as it did for a third of the failures in one run. So a waiting write gets no token once twice the recent delay would exceed its deadline, [except in the first half of its timeout](bugs/short-timeouts-get-no-retry-token.md).
-  Applying that rule to every retry was undone by argument: after a failover, a slow refusal says nothing about the next attempt.
+  That rule [now covers every retry](bugs/late-retry-is-uncertain.md), but counts only the delays of attempts that took a token: after a failover, a slow refusal says nothing about the next attempt.
 
-Not solved: near the capacity, admission can fall to its minimum for 5 to 10 s. At 12,000 offered a second, goodput was 1,900 a second for 5 s, and 7,700 over 20 s. About 1% of the failures in the last row were still uncertain.
+Not solved: near the capacity, admission can fall to its minimum for 5 to 10 s. At 12,000 offered a second, goodput was 1,900 a second for 5 s, and 7,700 over 20 s.
 Other libraries have no such budget, and the proxy does not repeat refused writes.
 
 ## Urgent writes

@@ -8,11 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/redis/routing/routingtest"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
+	"github.com/leasekv/leasekv/internal/testing/stalltest"
 )
 
 func TestDeclinedTransactionsReuseOneLink(t *testing.T) {
@@ -195,18 +194,35 @@ func TestStalledNodeGetsABoundedNumberOfWritesOfOneSlot(t *testing.T) {
 
 func TestWritesThatANodeOnlyRefusesAreNotUncertain(t *testing.T) {
 	const refusalDelay = 300 * time.Millisecond
-	writer := startWriter(t, routingtest.StartCluster(t, func(routingtest.Request) string {
-		time.Sleep(refusalDelay)
-		return "-TRYAGAIN\r\n"
-	}, "a-0"), time.Hour)
-	var writes []*testWrite
-	for index := range maxWriteLinkCount {
-		writes = append(writes, startWrite(writer, ResendNever, Write{Deadline: time.Now().Add(time.Second + time.Duration(index)*refusalDelay/10)}))
+	stalltest.Run(t, func(t testing.TB) {
+		writer := startWriter(t, routingtest.StartCluster(t, func(routingtest.Request) string {
+			time.Sleep(refusalDelay)
+			return "-TRYAGAIN\r\n"
+		}, "a-0"), time.Hour)
+		var writes []*testWrite
+		for index := range maxWriteLinkCount {
+			writes = append(writes, startWrite(writer, ResendNever, Write{Deadline: time.Now().Add(time.Second + time.Duration(index)*refusalDelay/10)}))
+		}
+		for _, write := range writes {
+			require.ErrorIs(t, <-write.done, ErrRefused)
+		}
+	})
+}
+
+func TestWriteIsNotSentBehindAReplyThatOutlastsItsDeadline(t *testing.T) {
+	received := make(chan struct{}, 100)
+	cluster := routingtest.StartCluster(t, func(routingtest.Request) string {
+		received <- struct{}{}
+		return routingtest.OmitReply
+	}, "a-0")
+	writer := NewWriter(connectRouter(t, cluster), WriterOptions{AttemptLifetime: time.Hour})
+	for range maxWriteLinkCount {
+		startWrite(writer, ResendNever, Write{})
+		<-received
 	}
-	marker := knownissue.ExpectIntermittentFailure(t, "late-retry-is-uncertain")
-	for _, write := range writes {
-		err := <-write.done
-		require.Error(t, err)
-		assert.ErrorIs(marker, err, ErrRefused)
-	}
+	const timeout = 100 * time.Millisecond
+	time.Sleep(timeout)
+	require.ErrorIs(t, <-startWrite(writer, ResendNever, Write{Deadline: time.Now().Add(timeout)}).done, ErrRefused)
+	startWrite(writer, ResendNever, Write{Deadline: time.Now().Add(time.Hour)})
+	<-received
 }

@@ -19,6 +19,8 @@ const (
 	maxFreeWriteCount = 1024
 	// maxAttemptDelay is the longest wait in a node's queue. A later reply is due to an outage, which a retry may outlast.
 	maxAttemptDelay = 1500 * time.Millisecond
+	// attemptDelayDecayDivisor is the ratio of the elapsed time to the decrease of attemptDelay.
+	attemptDelayDecayDivisor = 4
 )
 
 var errNoRetryToken = protocol.Error("TRYAGAIN the client has not sent the write, because the nodes refuse or delay other writes of its slot")
@@ -28,7 +30,8 @@ type retryBudget struct {
 	// usedTokenCount is what the bucket lacks. Refusals can raise it above maxRetryTokenCount until the next refill.
 	usedTokenCount float64
 	refilledAt     instant
-	// attemptDelay is that of the last answered attempt, at most maxAttemptDelay.
+	// attemptDelay is the recent maximum for the attempts that took a token, at most maxAttemptDelay. A first attempt's delay
+	// may be that of an outage which has ended.
 	attemptDelay time.Duration
 	// The slots of waitingWrites take turns, so that a hot key delays only its own retries. Within a slot the newest write is
 	// first, because an attempt just before its deadline is likely to end as uncertain.
@@ -66,7 +69,7 @@ func (w *Writer) admitAttempt(write *Write, now instant) bool {
 	if write.retryAt == 0 && (write.hasUsedToken || len(write.triedNodes) > 0 || len(b.waitingWrites[write.Slot]) == 0 && w.slotWriteCounts[write.Slot] <= maxFreeWriteCount) {
 		return true
 	}
-	if write.awaitsRetryToken {
+	if write.awaitsRetryToken || write.lastFailure != nil && !b.isWorthToken(write, now) {
 		return false
 	}
 	if len(b.waitingSlots) == 0 && b.hasToken() {
@@ -94,12 +97,32 @@ func (b *retryBudget) chargeRetry(write *Write) {
 	write.retryAt, write.awaitsRetryToken, write.hasUsedToken = 0, false, true
 }
 
+var errLateReply = protocol.Error("TRYAGAIN the client has not sent the write, because the node's reply would probably follow its deadline")
+
+// permitBeforeDeadline reports whether the awaited attempt of write may be sent on l. Otherwise it counts as refused: its
+// reply would follow those that l awaits, and an attempt that is unanswered at the deadline makes the write uncertain.
+func (l *writeLink) permitBeforeDeadline(write *Write, now instant) bool {
+	if len(l.inFlight) == 0 || !write.hasRetryBudget() || write.mayHaveRun || write.getDeadline()-now > 2*(now-l.inFlight[0].sentAt) {
+		return true
+	}
+	write.abandonAttempt(errLateReply)
+	write.postponeRetry(now)
+	l.writer.advanceWrite(write, now)
+	return false
+}
+
 // recordRefusal follows a reply that shows an overload.
 func (w *Writer) recordRefusal(a *writeAttempt, now instant) {
 	if write := a.write; write.hasRetryBudget() {
 		b := w.getRetryBudget(write)
 		b.addTokens(-tokensPerRefusal)
-		b.attemptDelay = min(now-a.sentAt, maxAttemptDelay)
+		b.recordDelay(a, now)
+	}
+}
+
+func (b *retryBudget) recordDelay(a *writeAttempt, now instant) {
+	if a.write.hasUsedToken {
+		b.attemptDelay = max(b.attemptDelay, min(now-a.sentAt, maxAttemptDelay))
 	}
 }
 
@@ -107,7 +130,7 @@ func (w *Writer) recordRefusal(a *writeAttempt, now instant) {
 func (w *Writer) recordSuccess(a *writeAttempt, now instant) {
 	write := a.write
 	if b := w.retryBudgets[write.Slot.GetKeyspace()]; b != nil && b.usedTokenCount > 0 {
-		b.attemptDelay = min(now-a.sentAt, maxAttemptDelay)
+		b.recordDelay(a, now)
 		count := float64(tokensPerSuccess)
 		if write.hasUsedToken {
 			count++
@@ -153,6 +176,7 @@ func (w *Writer) maintainRetryBudgets(now instant) {
 		}
 		b.usedTokenCount = min(b.usedTokenCount, maxRetryTokenCount)
 		b.addTokens(retryTokensPerSecond * (now - b.refilledAt).Seconds())
+		b.attemptDelay = max(b.attemptDelay-(now-b.refilledAt)/attemptDelayDecayDivisor, 0)
 		b.refilledAt = now
 		w.startWaitingRetries(b, now)
 	}

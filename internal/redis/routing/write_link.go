@@ -155,7 +155,7 @@ func (l *writeLink) encodeAttempts(buffer []byte) []byte {
 	}
 	for now := readClock(); len(l.sorted) > 0 && len(buffer) < maxSendSize && (len(buffer) == 0 || options.AttemptLimiter.Allow()); {
 		a := popAttempt(&l.sorted)
-		if !a.isAwaited() || !l.writer.permitAttempt(a.write, l.node, now) || !l.permitResend(a.write, now) {
+		if !a.isAwaited() || !l.writer.permitAttempt(a.write, l.node, now) || !l.permitResend(a.write, now) || !l.permitBeforeDeadline(a.write, now) {
 			continue
 		}
 		a.sentAt, a.deadline = now, min(now+options.AttemptLifetime, a.write.getDeadline())

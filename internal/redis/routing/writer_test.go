@@ -15,7 +15,7 @@ import (
 
 const testAttemptLifetime = 500 * time.Millisecond
 
-func startWriter(t *testing.T, cluster *routingtest.Cluster, attemptLifetime time.Duration) *Writer {
+func startWriter(t testing.TB, cluster *routingtest.Cluster, attemptLifetime time.Duration) *Writer {
 	writer := NewWriter(connectRouter(t, cluster), WriterOptions{AttemptLifetime: attemptLifetime})
 	t.Cleanup(writer.Close)
 	return writer

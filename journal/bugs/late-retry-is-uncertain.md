@@ -1,0 +1,20 @@
+# The excess writes of an overload ended as uncertain
+
+**Found by** the measurements of the [budget for retries](../retry-budget.md), as 1% of the failures on one key. The overload matrix then showed 40% on many keys.
+
+**Cause.** The Go client sent attempts whose replies could not arrive before the call's deadline. A node that stops reading refuses nothing, so the writes queued on the links, and left them in order with almost no time left.
+The rule that withheld late attempts covered only the writes that waited for a token, and used the last delay, which one quick refusal reset.
+
+**Fix.** A link does not send a write whose remaining time is below twice the age of the link's oldest unanswered attempt, since replies keep their order. That counts as a refusal, so the write can still be repeated.
+And no retry starts in the second half of its timeout if the remaining time is below twice the recent maximum delay of retries.
+
+Three voters on one CPU, at three times their capacity for 20 s (one run each, on a shared machine):
+
+| Load | Uncertain at the call's deadline, before | After | `UNCERTAIN` of a node, before | After | Goodput, before | After |
+|---|---|---|---|---|---|---|
+| `SET`s of 2 KiB | 130,790 of 298,859 failures | 0 of 320,645 | 5,187 | 11,265 | 90% | 92% |
+| `SET`s of 256 KiB | 2,660 of 7,172 | 0 of 6,791 | 64 | 56 | 87% | 98% |
+
+**Tests.** `TestWritesThatANodeOnlyRefusesAreNotUncertain` and `TestWriteIsNotSentBehindAReplyThatOutlastsItsDeadline`.
+
+**Cost.** While every link to a node awaits a slow reply, a write with a short timeout is refused, where it might have run and been answered in time. Urgent writes, bulk writes and watched transactions are exempt, and so is a write that is already uncertain.
