@@ -102,5 +102,5 @@ The nodes and generators of that test need 23 to 26 of the 32 CPUs, which the ho
 a fifth of the CPUs were idle. Whether more pacers or a less contended mutex would help was not measured.
 
 Without a backlog, a check still has its own send and about one context switch at the client. Fewer need reads that share a connection at all times,
-and so replies out of order, or a node that refuses a read instead of waiting. That is also the only remedy for `waiting-reads-exhaust-connections`:
-the client learns that a read waits only after it has blocked a connection.
+and so replies out of order, or a node that refuses a read instead of waiting. The client uses the latter only
+[while waiting reads block its connections](bugs/waiting-reads-exhaust-connections.md).

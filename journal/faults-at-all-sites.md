@@ -11,7 +11,7 @@ The *control* is an `ECHO` on the connections of the checks. A slow control at a
 | A partition failed 9,057 writes elsewhere | In one of eight groups of voters, every remaining voter was starved | The machines', but admission may amplify it | Open: `partition-beside-starved-voters` |
 | It failed 9,325 checks elsewhere | Those writes, mostly at sites where a node had no clock bound | Both | Partly fixed |
 | A site that was 400 ms farther failed 55,876 checks | The client opened connections too slowly, and did not share them | The product's | Fixed |
-| A paused copy failed 3,976 checks | The other copy had no clock bound | Both | Open: `waiting-reads-exhaust-connections` |
+| A paused copy failed 3,976 checks | The other copy had no clock bound | Both | [Fixed](bugs/waiting-reads-exhaust-connections.md) |
 | A power loss failed 306 writes elsewhere, and Melbourne 59,369 checks | One starved generator | The machine's | |
 | Sydney's control took seconds at the peak | One copy had no clock bound, and the client kept using it | Both | Fixed |
 

@@ -161,7 +161,7 @@ func (s *session) handleClient(arguments [][]byte) error {
 		return s.handleClientPriority(arguments)
 	case subcommand == "DEADLINE":
 		return s.handleClientDeadline(arguments)
-	case subcommand == "KILL" || subcommand == "CLOCK" || subcommand == "START":
+	case subcommand == "KILL" || subcommand == "CLOCK" || subcommand == "START" || subcommand == "NO-WAIT":
 		return fmt.Errorf("ERR CLIENT %s is not available through the proxy: send it to a node", subcommand)
 	case len(arguments) != 2:
 		s.forwardCommand(arguments, nil)

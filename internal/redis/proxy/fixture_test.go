@@ -118,7 +118,7 @@ func (n *fakeNode) serveConnection(socket net.Conn) {
 			connection.queueReply(encodeLines("+LOW"))
 		case received.text == "CLIENT PRIORITY":
 			connection.queueReply(encodeLines("+NORMAL"))
-		case strings.HasPrefix(received.text, "CLIENT ORIGIN"): // As in release b1d367f.
+		case strings.HasPrefix(received.text, "CLIENT ORIGIN"), received.text == "CLIENT NO-WAIT ON": // As in release b1d367f.
 			connection.queueReply(encodeLines("-ERR unknown subcommand"))
 		case received.text == "CLIENT PRIORITY HIGH" && n.lacksHighPriority.Load():
 			connection.queueReply(encodeLines("-ERR priority is 'HIGH', expected LOW or NORMAL"))

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 func (*fakeBackend) SampleClock() clock.Sample {
@@ -64,4 +65,13 @@ func TestUndetectedPauseIsReportedAfterTheRecoveryDuration(t *testing.T) {
 		sample := clock.Sample{Elapsed: step.elapsed * second, RecoveryDuration: 10 * time.Second}
 		require.Equal(t, step.expected*second, lag.recordBound(step.bound*second, sample), "at %d s", step.elapsed)
 	}
+}
+
+func TestNoWaitRefusesOnlyTheReadsThatMustWait(t *testing.T) {
+	client := startSite(t, Options{}).dialServer(t, 0)
+	refusal := "-" + string(protocol.ErrReadMustWait)
+	client.sendCommands("CLIENT NO-WAIT 1", "CLIENT NO-WAIT ON", "GET a", "GET "+uncachedKey, formatClockBound(clockIncarnation, time.Hour), "GET a", "MGET a b", "MULTI", "GET a", "EXEC")
+	client.expectReplies("-ERR mode is '1'...", "+OK", "nil", refusal, clockSampleReply, refusal, refusal, "+OK", "+QUEUED", refusal)
+	client.sendCommands("SET b 1", "CLIENT NO-WAIT OFF", "GET a")
+	client.expectReplies("+OK", "+OK", "nil")
 }

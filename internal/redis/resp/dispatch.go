@@ -128,6 +128,8 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 		return handlers[spec.Name](c, arguments)
 	case spec.Flags&command.FlagRead != 0 && c.readLocally(spec, compiled, arguments):
 		return nil
+	case spec.Flags&command.FlagRead != 0 && c.refusesWaitingReads:
+		return protocol.ErrReadMustWait
 	}
 	return c.submitCommand(spec, arguments)
 }

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -48,7 +49,7 @@ func (c *connection) readLocally(spec *command.Spec, compiled *script.Script, ar
 			c.replyWithError(arguments[0], err, false)
 			return true
 		} else if !isServed {
-			return c.delayRead(delayedRead{spec: spec, compiled: compiled, arguments: arguments}, slot, keys[start:end])
+			return !c.refusesWaitingReads && c.delayRead(delayedRead{spec: spec, compiled: compiled, arguments: arguments}, slot, keys[start:end])
 		}
 		start, slot = end, nextSlot
 	}
@@ -65,6 +66,16 @@ func (c *connection) readLocally(spec *command.Spec, compiled *script.Script, ar
 		c.recordLocalRead(spec, keys, time.Since(startedAt))
 	}
 	return true
+}
+
+// handleClientNoWait makes the connection refuse the reads that readLocally or evaluateLocally does not answer, so that none delays the replies behind it.
+func (c *connection) handleClientNoWait(arguments [][]byte) error {
+	mode := command.NormalizeOption(arguments[2])
+	if mode != "ON" && mode != "OFF" {
+		return fmt.Errorf("ERR mode is '%.128s', expected ON or OFF", arguments[2])
+	}
+	c.refusesWaitingReads = mode == "ON"
+	return c.acknowledgeCommand(arguments)
 }
 
 func (c *connection) recordLocalRead(spec *command.Spec, keys [][]byte, duration time.Duration) {
@@ -95,7 +106,7 @@ func (c *connection) evaluateLocally(request *command.Request) []byte {
 // readRecords is Backend.ReadLocal into c.values. It waits for the disk until the current command's deadline.
 func (c *connection) readRecords(slot topology.Slot, keys [][]byte, records []storage.Record) (now clock.Interval, isServed bool, _ error) {
 	now, isServed, needsDisk := c.pipeline.readCached(slot, keys, records, &c.values)
-	if !needsDisk {
+	if !needsDisk || c.refusesWaitingReads {
 		return now, isServed, nil
 	}
 	c.socket.LeaveLoop()

@@ -28,6 +28,8 @@ type session struct {
 	watchSet           watchSet
 	clockLag           clockLag
 	priority           ClientPriority
+	// refusesWaitingReads is set by CLIENT NO-WAIT.
+	refusesWaitingReads bool
 }
 
 // subcommand has an arity like that of command.Spec, which counts the command and the subcommand.
@@ -65,6 +67,7 @@ var clientSubcommands = subcommands{
 	"ORIGIN":   {4, (*connection).handleClientOrigin},
 	"DEADLINE": {3, (*connection).handleClientDeadline},
 	"START":    {3, (*connection).handleClientStart},
+	"NO-WAIT":  {3, (*connection).handleClientNoWait},
 	"PRIORITY": {-2, (*connection).handleClientPriority},
 	// The server evicts neither keys nor clients, so these have nothing to turn off.
 	"NO-EVICT": {3, (*connection).acknowledgeCommand},

@@ -132,6 +132,8 @@ func (c *connection) handleExec([][]byte) error {
 	default:
 		if reply := c.evaluateLocally(request); reply != nil {
 			c.output = append(c.output, reply...)
+		} else if request.IsReadOnly && c.refusesWaitingReads {
+			return protocol.ErrReadMustWait
 		} else if len(c.watchSet.watches) > 0 {
 			c.submitRequests(convertRefusalToAbort, request)
 		} else {

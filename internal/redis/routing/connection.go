@@ -26,6 +26,8 @@ type Identity struct {
 	IsNormalPriority bool
 	// IsHighPriority makes writes urgent, as CLIENT PRIORITY HIGH does. It overrides only IsNormalPriority.
 	IsHighPriority bool
+	// refusesWaitingReads selects CLIENT NO-WAIT ON. Only a readPool sets it.
+	refusesWaitingReads bool
 }
 
 // rejectionError is a failure of a handshake that another attempt or another node would repeat.
@@ -108,7 +110,9 @@ func (r *Router) dialForRequests(ctx context.Context, key poolKey, poller *event
 	if err != nil {
 		return nil, err
 	}
-	r.identities.addIdentity(key.identity)
+	if !key.identity.refusesWaitingReads {
+		r.identities.addIdentity(key.identity)
+	}
 	if err := r.confirmRoutes(ctx, c, key.node); err != nil {
 		c.closeSocket()
 		return nil, err
@@ -147,6 +151,9 @@ func (c *connection) runHandshake(key poolKey) error {
 		commands = append(commands, []string{"CLIENT", "PRIORITY", "HIGH"})
 	} else if key.identity.IsNormalPriority {
 		commands = append(commands, []string{"CLIENT", "PRIORITY", "NORMAL"})
+	}
+	if key.identity.refusesWaitingReads {
+		commands = append(commands, []string{"CLIENT", "NO-WAIT", "ON"})
 	}
 	var encoded []byte
 	for _, arguments := range commands {

@@ -67,6 +67,8 @@ type readState struct {
 	// batchLink has the last attempt that follows a different read of a batch. It is nil after a failure at its node.
 	batchLink    *readLink
 	needsOwnLink bool
+	// mustWait is set once a diverted attempt has returned to its pool.
+	mustWait bool
 }
 
 // readAttempt is a Read at one node.

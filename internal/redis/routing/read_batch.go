@@ -22,9 +22,13 @@ func (l *readLink) isBlocked(now instant) bool {
 		l.progressAt <= max(p.lastAnsweredSentAt-maxReplyReordering, now-2*p.node.site.getRoundTrip()-p.reader.router.options.FallbackDelay)
 }
 
+func (l *readLink) isBlockedBeyondClockWait(now instant) bool {
+	return l.isBlocked(now) && now-l.progressAt >= maxBatchSilence+2*l.pool.node.site.getRoundTrip()
+}
+
 // mayJoinBatch is false for a Relay, whose reservations and blocking deliveries would affect the reads of other clients.
 func (read *Read) mayJoinBatch() bool {
-	return !read.needsOwnLink && !read.IsSlow && read.Relay == nil && read.Group == 0
+	return !read.needsOwnLink && !read.mustWait && !read.IsSlow && read.Relay == nil && read.Group == 0
 }
 
 // holdAttempt queues a for a batch if it is part of a burst, in which the node has answered none of readBatchSize attempts.
@@ -75,7 +79,7 @@ func (p *readPool) completeBatch(l *readLink, now instant) {
 // leaveBlockedBatch repeats the attempt at batchLink on a link of its own, if a different read may be blocking it.
 func (read *Read) leaveBlockedBatch(now instant) {
 	l := read.batchLink
-	if l == nil || !l.isBlocked(now) || now-l.progressAt < maxBatchSilence+2*l.pool.node.site.getRoundTrip() {
+	if l == nil || !l.isBlockedBeyondClockWait(now) {
 		return
 	}
 	if l.attempts[0].hash != read.hash && l.pool.reader.router.CheckTarget(read.Slot, l.pool.node, read.getKeyspaceVersion()) == nil {

@@ -154,7 +154,12 @@ func (l *readLink) addReply(reply, refusal []byte) (isAttemptEnd bool, _ error) 
 	if len(l.attempts) == 0 {
 		l.pool.releaseLink(l, now)
 	}
-	r.finishAttempt(a, l.pool.node, replies, refusal, now)
+	if l.pool.identity.refusesWaitingReads && isWaitRefusal(refusal) {
+		l.pool.node.recordReply(now)
+		l.pool.returnAttempt(a, now)
+	} else {
+		r.finishAttempt(a, l.pool.node, replies, refusal, now)
+	}
 	return true, nil
 }
 

@@ -39,15 +39,15 @@ type readPool struct {
 	links     map[*readLink]struct{}
 	idleLinks []*readLink // The most recently used is last.
 	// linksByHash has a busy link for the hash of the commands that it carries.
-	linksByHash          map[uint64]*readLink
-	waitingAttempts      []readAttempt
-	dialCount            int
-	redialAt, lastUsedAt instant
-	lastAnsweredSentAt   instant // The latest sentAt of an answered attempt.
-	sentSinceReplyCount  int     // Of attempts.
-	hasHoldTimer         bool
-	handshakeDuration    time.Duration // Of the newest link.
-	answeredCount        atomic.Int64  // Of attempts.
+	linksByHash                 map[uint64]*readLink
+	waitingAttempts             []readAttempt
+	dialCount, blockedLinkCount int
+	redialAt, lastUsedAt        instant
+	lastAnsweredSentAt          instant // The latest sentAt of an answered attempt.
+	sentSinceReplyCount         int     // Of attempts.
+	hasHoldTimer                bool
+	handshakeDuration           time.Duration // Of the newest link.
+	answeredCount               atomic.Int64  // Of attempts.
 }
 
 func (r *Reader) getPool(key poolKey) *readPool {
@@ -65,7 +65,9 @@ func (p *readPool) isExhausted() bool {
 }
 
 func (p *readPool) addAttempt(a readAttempt, now instant) {
-	p.lastUsedAt, a.queuedAt = now, now
+	if p.lastUsedAt, a.queuedAt = now, now; p.divertAttempt(a, now) {
+		return
+	}
 	if p.reader.isStartingBurst && a.read.mayJoinBatch() {
 		if p.waitingAttempts = append(p.waitingAttempts, a); !slices.Contains(p.reader.burstPools, p) {
 			p.reader.burstPools = append(p.reader.burstPools, p)
@@ -113,8 +115,11 @@ func (p *readPool) popWaitingAttempt() {
 func (p *readPool) releaseLink(l *readLink, now instant) {
 	p.unlistLink(l)
 	p.idleLinks = append(p.idleLinks, l)
-	isAtLimit := len(p.links) >= maxReadLinkCount || now < p.redialAt
-	for p.sendWaitingAttempts(now); len(p.waitingAttempts) > 0; p.sendWaitingAttempts(now) {
+	isAtLimit := len(p.links) >= p.getLinkLimit() || now < p.redialAt
+	if p.sendWaitingAttempts(now); isAtLimit {
+		p.divertWaitingAttempts(now)
+	}
+	for ; len(p.waitingAttempts) > 0; p.sendWaitingAttempts(now) {
 		a := p.waitingAttempts[0]
 		if !isAtLimit && !p.isOverdue(a, now) || len(l.attempts) >= maxLinkDepth {
 			return
@@ -148,7 +153,7 @@ func (p *readPool) dialIfNeeded(now instant) {
 	if p.reader.isClosed || now < p.redialAt && !isStranded {
 		return
 	}
-	dialLimit := min(1+int(p.node.site.getRoundTrip()/handshakeCPUTime), maxReadLinkCount-len(p.links))
+	dialLimit := min(1+int(p.node.site.getRoundTrip()/handshakeCPUTime), p.getLinkLimit()-len(p.links))
 	if p.node.IsDown() {
 		dialLimit = min(dialLimit, 1)
 	}
@@ -191,7 +196,7 @@ func (p *readPool) waitForLinkDemand() (isNeeded bool) {
 	r := p.reader
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for p.hasEnoughLinks(readClock()) {
+	for p.countBlockedLinks(readClock()); p.hasEnoughLinks(readClock()); p.countBlockedLinks(readClock()) {
 		if r.isClosed || len(p.waitingAttempts) == 0 {
 			p.dialCount--
 			return false
@@ -240,11 +245,16 @@ func (p *readPool) handleDialFailure(cause error, now instant) {
 	if p.redialAt = now + redialDelay; len(p.links) > 0 {
 		return
 	}
+	attempts := p.waitingAttempts
+	if p.waitingAttempts = nil; p.identity.refusesWaitingReads { // Release ef148fdb refuses the handshake, and the paired pool still works.
+		for _, a := range attempts {
+			p.returnAttempt(a, now)
+		}
+		return
+	}
 	if !IsRejection(cause) && !p.reader.isClosed {
 		p.node.SetFailure(cause)
 	}
-	attempts := p.waitingAttempts
-	p.waitingAttempts = nil
 	for _, a := range attempts {
 		p.reader.failAttempt(a, p.node, cause, now)
 	}
@@ -276,6 +286,7 @@ func (r *Reader) maintainPools() {
 		}
 		r.mutex.Lock()
 		for key, p := range r.pools {
+			p.countBlockedLinks(readClock())
 			if p.removeUnusedLinks(readClock()); len(p.links)+p.dialCount == 0 {
 				delete(r.pools, key)
 			}

@@ -9,11 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/routing/routingtest"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 func TestOverdueReadsShareLinkAfterSlowHandshake(t *testing.T) {
@@ -82,7 +81,7 @@ func TestOnlyBlockedLinksLetLargePoolGrow(t *testing.T) {
 
 // TestWaitingReadsDelayNoOtherReadAtLinkLimit leaves one link free, and then queues a read of an idle key behind a waiting one.
 func TestWaitingReadsDelayNoOtherReadAtLinkLimit(t *testing.T) {
-	reader := &Reader{router: &Router{options: Options{FallbackDelay: time.Hour}}, pools: make(map[poolKey]*readPool)}
+	reader := &Reader{router: &Router{options: Options{FallbackDelay: time.Hour}}, pools: make(map[poolKey]*readPool), isClosed: true} // It does not dial.
 	pool := reader.getPool(poolKey{node: new(Node)})
 	free := &readLink{pool: pool, connection: new(connection)}
 	for pool.links[free] = struct{}{}; len(pool.links) < maxReadLinkCount; {
@@ -92,8 +91,41 @@ func TestWaitingReadsDelayNoOtherReadAtLinkLimit(t *testing.T) {
 		pool.waitingAttempts = append(pool.waitingAttempts, readAttempt{hash: hash, read: &Read{readState: readState{isActive: true, hash: hash}}})
 	}
 	pool.releaseLink(free, readClock())
-	require.NotEmpty(t, free.attempts)
-	assert.Equal(knownissue.ExpectFailure(t, "waiting-reads-exhaust-connections"), 1, len(free.attempts), "different reads on one link")
+	require.Len(t, free.attempts, 1, "different reads on one link")
+	require.Len(t, pool.getPairedPool().waitingAttempts, 1)
+}
+
+func TestReadOfIdleKeyPassesMoreWaitingReadsThanLinks(t *testing.T) {
+	writeDone := make(chan struct{})
+	cluster := routingtest.StartCluster(t, func(request routingtest.Request) string {
+		switch {
+		case request.Arguments[1] == "idle":
+		case request.RefusesWaitingReads:
+			return protocol.ReplyReadMustWait
+		default:
+			<-writeDone
+		}
+		return "+" + request.Arguments[1] + "\r\n"
+	}, "a-0")
+	reader := startReader(t, cluster)
+	var results []<-chan readResult
+	for index := range maxReadLinkCount * readBatchSize {
+		results = append(results, startRead(reader, fmt.Sprint("GET ", index)))
+	}
+	require.Equal(t, readResult{replies: "+idle\r\n"}, <-startRead(reader, "GET idle"))
+	close(writeDone)
+	for index, result := range results {
+		require.Equal(t, readResult{replies: fmt.Sprintf("+%d\r\n", index)}, <-result)
+	}
+}
+
+func TestDivertedReadWorksAtEarlierRelease(t *testing.T) {
+	cluster := routingtest.StartCluster(t, replyWithNodeName, "a-0")
+	cluster.Nodes["a-0"].IsEarlierRelease.Store(true)
+	read, result := newRead("GET k")
+	read.Identity.refusesWaitingReads = true
+	startReader(t, cluster).StartRead(read)
+	require.NoError(t, (<-result).err)
 }
 
 // BenchmarkFallbackToDistantSites sends 4,600 reads a second for 12 s. The home site refuses them all, and the round trip to the

@@ -103,6 +103,9 @@ func TestMoreReadsThanLinksGetTheirOwnReplies(t *testing.T) {
 	release := make(chan struct{})
 	var requestCount atomic.Int64
 	reader := startReader(t, routingtest.StartCluster(t, func(request routingtest.Request) string {
+		if request.RefusesWaitingReads {
+			return protocol.ReplyReadMustWait
+		}
 		if requestCount.Add(1) == maxReadLinkCount {
 			close(release)
 		}

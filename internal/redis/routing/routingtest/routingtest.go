@@ -30,11 +30,11 @@ const (
 
 // Request is a data command, with the state of its connection.
 type Request struct {
-	Node          *Node
-	ClientAddress string
-	Arguments     []string
-	UserName      string
-	IsLowPriority bool
+	Node                               *Node
+	ClientAddress                      string
+	Arguments                          []string
+	UserName                           string
+	IsLowPriority, RefusesWaitingReads bool
 	// Deadline, Start and ClockBound are the local times at which the node's clock has the last such argument, or zero.
 	Deadline, Start, ClockBound time.Time
 }
@@ -48,7 +48,7 @@ type Node struct {
 	Listener   net.Listener
 	// Pause delays every command while it is locked.
 	Pause sync.RWMutex
-	// IsEarlierRelease removes CLIENT CLOCK, CLIENT START, the query CLIENT CALL and CLUSTER MEMBERS. IgnoresDeadlines is for a cluster version before 8.
+	// IsEarlierRelease removes CLIENT CLOCK, CLIENT START, CLIENT NO-WAIT, the query CLIENT CALL and CLUSTER MEMBERS. IgnoresDeadlines is for a cluster version before 8.
 	IsEarlierRelease, IgnoresDeadlines atomic.Bool
 	// ClockLag is the time.Duration for which the node's clock has stood still.
 	ClockLag        atomic.Int64
@@ -159,12 +159,14 @@ func (c *Cluster) runCommand(request *Request) string {
 		return "-WRONGPASS invalid username-password pair\r\n"
 	case arguments[0] == "AUTH":
 		request.UserName = arguments[1]
-	case n.IsEarlierRelease.Load() && (name == "CLIENT CLOCK" || name == "CLIENT START" || name == "CLUSTER MEMBERS" || name == "CLIENT CALL" && len(arguments) == 2):
+	case n.IsEarlierRelease.Load() && (name == "CLIENT CLOCK" || name == "CLIENT START" || name == "CLIENT NO-WAIT" || name == "CLUSTER MEMBERS" || name == "CLIENT CALL" && len(arguments) == 2):
 		return "-ERR unknown subcommand\r\n"
 	case name == "CLIENT CALL" && len(arguments) == 2:
 		return fmt.Sprintf("*2\r\n:%d\r\n:0\r\n", topology.LatestClusterVersion)
 	case name == "CLIENT PRIORITY" && len(arguments) > 2:
 		request.IsLowPriority = arguments[2] == "LOW"
+	case name == "CLIENT NO-WAIT":
+		request.RefusesWaitingReads = true
 	case name == "CLIENT CLOCK":
 		if len(arguments) > 2 {
 			request.ClockBound = origin.Add(time.Duration(number) * time.Microsecond)
