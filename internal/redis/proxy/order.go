@@ -150,9 +150,7 @@ func (s *session) submitRequest(r request, required *link) {
 	s.peakSlotCount = max(s.peakSlotCount, len(s.slots))
 	r.call.memorySize += len(r.payload) + requestOverhead
 	s.addMemoryUsage(len(r.payload) + requestOverhead)
-	if hasKeys(r.slot) {
-		s.resends.recordKeyRequest(r)
-	}
+	s.resends.recordRequest(r)
 	isRead, followsRead := !r.isWrite && required == nil, s.slots[r.slot].batch != nil
 	hasWaited := s.waitUntil(func() bool {
 		switch state := s.slots[r.slot]; {

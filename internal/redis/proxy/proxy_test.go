@@ -412,3 +412,18 @@ func TestStoppingProxyAnswersAWholeSegment(t *testing.T) {
 	c.nodes[0].expectCommands(write).sendReplies("+OK")
 	client.expectReplies("+OK")
 }
+
+func TestRefusalOfKeylessCommandBeforeAWriteForbidsAResend(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	library := c.connectClient("CLIENT SETINFO LIB-NAME go-redis", "PING", "INCR foo")
+	for remainingCount := len(c.nodes) + 1; remainingCount > 0; remainingCount-- {
+		var received receivedCommand
+		select {
+		case received = <-c.nodes[0].commands:
+		case received = <-c.nodes[1].commands:
+		case received = <-c.nodes[2].commands:
+		}
+		received.sendReplies(map[string]string{"PING": "-LOADING x", "INCR foo": ":1"}[received.text])
+	}
+	library.expectReplies("+OK", "-LOADING_PIPELINED x", ":1")
+}

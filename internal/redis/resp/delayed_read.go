@@ -52,6 +52,7 @@ func (c *connection) resumeDelayedRead() {
 	}
 	c.delayedRead = delayedRead{}
 	c.limitImmediateReply()
+	c.guardImmediateReply(read.arguments[0])
 	c.sendOutput()
 	duration := time.Since(c.receivedAt)
 	if c.server.options.RecordDelayedRead != nil {

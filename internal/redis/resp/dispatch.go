@@ -53,6 +53,7 @@ func (c *connection) executeCommand(arguments [][]byte) {
 	} else {
 		c.limitImmediateReply()
 	}
+	c.guardImmediateReply(arguments[0])
 }
 
 // limitImmediateReply may discard the current reply. Only commands without effect have large ones.
@@ -72,11 +73,7 @@ func (c *connection) replyWithError(commandName []byte, err error, isInWatchedTr
 	} else if isInWatchedTransaction {
 		reply = convertRefusalToAbort([][]byte{reply})
 	}
-	if c.mayResend() && protocol.ClassifyReply(reply).IsTransient() && spec != nil && (spec.FirstKey != 0 || spec.Name == "exec") {
-		c.enqueueRefusal(reply, spec.Flags&command.FlagWrite != 0 || spec.Name == "exec")
-	} else {
-		c.output = append(c.output, reply...)
-	}
+	c.output = append(c.output, reply...)
 }
 
 // dispatchCommand is the one path of every command, so access control belongs here.

@@ -1,6 +1,12 @@
 package resp
 
-import "sync/atomic"
+import (
+	"bytes"
+	"sync/atomic"
+
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
+)
 
 // The values of resendGuard.unexecutedInput.
 const (
@@ -84,7 +90,18 @@ func (c *connection) recordUnexecutedInput(hasCommand, hasFurtherInput bool) {
 	}
 }
 
-// enqueueRefusal answers a command on keys that is refused before it becomes a request.
+// guardImmediateReply moves the reply of the current command from output to the resendGuard if a library would resend the command.
+func (c *connection) guardImmediateReply(commandName []byte) {
+	reply := c.output[c.replyOffset:]
+	if len(reply) == 0 || !c.mayResend() || !protocol.ClassifyReply(reply).IsTransient() {
+		return
+	}
+	c.output = c.output[:c.replyOffset]
+	spec := command.FindSpec(commandName)
+	c.enqueueRefusal(bytes.Clone(reply), spec != nil && (spec.FirstKey != 0 && spec.Flags&command.FlagWrite != 0 || spec.Name == "exec"))
+}
+
+// enqueueRefusal answers a command that is refused before it becomes a request.
 func (c *connection) enqueueRefusal(reply []byte, isWrite bool) {
 	c.sendOutput()
 	c.isLastCommandWrite = isWrite

@@ -200,3 +200,19 @@ func TestDefaultGoRedisDebitsTwiceOnlyIfItCannotBeRefused(t *testing.T) {
 		require.NoError(t, client.Close())
 	}
 }
+
+func TestEveryImmediateRefusalBeforeAWriteForbidsAResend(t *testing.T) {
+	site := startSite(t, Options{MaxTotalMemory: 512 << 10, CheckServing: func() error { return command.Error("TRYAGAIN cause") }})
+	site.dialServer(t, 0).runScript("SET a " + strings.Repeat("v", 100<<10) + " => +OK")
+	for _, refused := range []string{"MGET a a a a a a", "PING", "DBSIZE", "SCAN 0"} {
+		client := site.dialServer(t, 0)
+		client.runScript("CLIENT SETINFO LIB-NAME library => +OK")
+		if refused == "DBSIZE" || refused == "SCAN 0" {
+			client.sendCommands(formatClockBound(clockIncarnation, time.Hour))
+			client.expectReplies(clockSampleReply)
+		}
+		client.runScript(refused + " => -TRYAGAIN ...")
+		client.sendCommands(refused, "SET b 1")
+		client.expectReplies("-TRYAGAIN_PIPELINED ...", "+OK")
+	}
+}

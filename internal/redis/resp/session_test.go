@@ -104,8 +104,8 @@ func TestOpenConnectionLosesEveryPermissionWithItsUser(t *testing.T) {
 		MULTI => +OK
 		SET card 2 => -EXECABORT Transaction discarded because of: LOADING cause
 		EXEC => -EXECABORT...
-		HOTKEYS GET => -LOADING cause
-		SLOWLOG GET => -LOADING cause`)
+		HOTKEYS GET => -LOADING_PIPELINED cause
+		SLOWLOG GET => -LOADING_PIPELINED cause`)
 	isUnconfirmed.Store(false)
 
 	client.runScript("WATCH card => +OK")
