@@ -11,6 +11,8 @@
 **Fix.** Each voter tells the others which voters do not answer it (`SilentVoters`). `hasUnstableMajority` ranks a voter as impaired if its majority needs one that is stopping, or needs the present leader while it misses a voter that the leader reaches.
 That replaces the memory of rejections. It also covers a case of the same kind: a leader whose own majority needs the stopping voter now hands over first.
 
+At first the list had every timeout. On starved voters it then changed constantly, and its bytes shifted the seeds of an overload test. It now omits silences of under half a lease period.
+
 **Tests.** `TestLeavingLeaderChoosesVoterThatKeepsMajority` and `TestLeaderHandsOverBeforeNeededVoterStops` failed before. `TestStopInRandomPartialPartition` cuts random links of two voters, and stops one of them.
 Over 500 seeds, its slowest write took 1,687 ms before, and 879 ms after. No seed had an election from 12 to 20 s after the cut, before or after.
 

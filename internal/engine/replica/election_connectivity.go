@@ -12,9 +12,10 @@ import (
 // voters do not reach each other (hasWorkingLeader), or if one of them stops. So each voter tells the others which voters
 // it does not reach. A voter of wire version 9 does not, and counts as reaching all.
 
+// listSilentVoters omits short silences, which stalls and queues cause without a partition.
 func (e *Engine) listSilentVoters() (silent message.SilentVoters) {
 	for _, p := range e.peerList {
-		if p.subscribedRangeCount > 0 && !p.isLive {
+		if p.subscribedRangeCount > 0 && !p.isLive && e.clock.now.Sub(p.stableSince) > e.timing.Period/2 {
 			silent = append(silent, p.id)
 		}
 	}
