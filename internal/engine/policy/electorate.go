@@ -81,6 +81,8 @@ type Electorate struct {
 	HasWaitingWrites bool
 	// HasJustReconnected is set until this voter can have heard of a candidacy that began while it was cut off.
 	HasJustReconnected bool
+	// MayHaveStaleReports is set if this voter reaches the leader, and its own stalls may have delayed the reports against it.
+	MayHaveStaleReports bool
 }
 
 func (e Electorate) hasMajority(isCounted func(*Voter) bool) bool {
@@ -115,8 +117,8 @@ func (e Electorate) mayWin(candidate *Voter) bool {
 
 // getCampaignDelay returns the time in which the vote request of a voter would arrive that precedes this one and may win.
 func (e Electorate) getCampaignDelay(timing Timing) (delay time.Duration) {
-	if !e.isElectable() || e.HasJustReconnected {
-		delay = timing.GetMaxCandidacy() // Its term would only unseat a winner among the voters that it could not hear.
+	if !e.isElectable() || e.HasJustReconnected || e.MayHaveStaleReports {
+		delay = timing.GetMaxCandidacy() // Its term would only unseat a leader that the other voters follow by now.
 	}
 	for index := range e.Voters {
 		if v := &e.Voters[index]; v.IsBefore(e.Voters[e.SelfIndex].Precedence) && e.mayWin(v) {

@@ -36,6 +36,11 @@ func (r StealReport) HasLongStalls(timing Timing) bool {
 	return r.Percent > 0 && r.StallDuration > timing.GetRenewalInterval()
 }
 
+// LeavesLessCPUThan reports whether the node has under three quarters of the CPU time of the other.
+func (r StealReport) LeavesLessCPUThan(other StealReport) bool {
+	return 4*(100-float64(r.Percent)) < 3*(100-float64(other.Percent))
+}
+
 // StealMeter derives a node's StealReport.
 type StealMeter struct {
 	StealReport

@@ -14,7 +14,7 @@ type slowNodeState struct {
 	lastCPUTime time.Duration
 	steal       policy.StealMeter
 	// saturatedUntil outlasts the queue that steal has caused, which the hand-over of the leaderships ends.
-	saturatedUntil, lastOtherVoterSlowAt clock.Instant
+	saturatedUntil, lastMajoritySlowAt, lastOrdinaryStealAt clock.Instant
 	// isSlowVoter is set while this node pauses repeatedly, and most voters do not.
 	isSlowVoter bool
 	// lastLateReleaseAt is when an entry of this leader last waited for longer than a holder's failure explains.
@@ -71,25 +71,35 @@ func (e *Engine) updateSlowVoter() {
 	e.slowNode.isSlowVoter = e.slowNode.isSlowVoter || e.clock.now < e.slowNode.saturatedUntil
 }
 
-// updateStealSaturation detects that stalls leave this voter too little CPU time, while the others have under half of its steal.
-// Stalls of single CPUs do not count as pauses, since the other threads keep running.
+// updateStealSaturation compares this voter's steal with that of a majority of the voters. It is slow if it has much less CPU time
+// than they do, or if work queues here while they keep up with under half of its steal. Stalls of single CPUs do not count as
+// pauses, since the other threads keep running.
 func (e *Engine) updateStealSaturation() {
-	steal := e.slowNode.steal.StealReport
+	state, steal := &e.slowNode, e.slowNode.steal.StealReport
+	isMajority := func(isCounted func(*peer, *voterStream) bool) bool {
+		count := 0
+		for _, p := range e.peerList {
+			if p != e.self && p.subscribedRangeCount > 0 && p.voterStream != nil && isCounted(p, p.voterStream) {
+				count++
+			}
+		}
+		return 2*count > e.leases.subscribedVoterCount
+	}
 	if steal.Percent == 0 || e.self.subscribedRangeCount == 0 {
+		state.lastOrdinaryStealAt = e.clock.now
 		return
 	}
-	var otherPercentSum, otherCount uint64
-	for _, p := range e.peerList {
-		if s := p.voterStream; p != e.self && p.subscribedRangeCount > 0 && s != nil {
-			if !p.isLive || p.health >= impaired || s.isCongested && !s.load.steal.ExplainsCongestion() {
-				e.slowNode.lastOtherVoterSlowAt = e.clock.now
-			}
-			otherPercentSum, otherCount = otherPercentSum+s.load.steal.Percent, otherCount+1
-		}
+	if !isMajority(func(_ *peer, s *voterStream) bool { return steal.LeavesLessCPUThan(s.load.steal) }) {
+		state.lastOrdinaryStealAt = e.clock.now
 	}
-	if steal.HasStandingQueue && steal.HasLongStalls(e.timing) && 2*otherPercentSum < otherCount*steal.Percent &&
-		e.clock.now.Sub(e.slowNode.lastOtherVoterSlowAt) > e.timing.Period {
-		e.slowNode.saturatedUntil = e.clock.now.Add(5 * e.timing.Period)
+	if !isMajority(func(p *peer, s *voterStream) bool {
+		return 2*s.load.steal.Percent < steal.Percent && p.isLive && p.health < impaired && (!s.isCongested || s.load.steal.ExplainsCongestion())
+	}) {
+		state.lastMajoritySlowAt = e.clock.now
+	}
+	isSaturated := steal.HasStandingQueue && e.clock.now.Sub(state.lastMajoritySlowAt) > e.timing.Period
+	if steal.HasLongStalls(e.timing) && (isSaturated || e.clock.now.Sub(state.lastOrdinaryStealAt) > e.timing.Period) {
+		state.saturatedUntil = e.clock.now.Add(5 * e.timing.Period)
 	}
 }
 
