@@ -297,5 +297,5 @@ With that corrected, two rolling upgrades to `baf7d82c` failed none of 3,905 wri
 
 ## Seeds and regression scripts
 
-On the engine of `22c62842`, seeds 2,000,000 to 2,049,999 of `TestSeeds` had no wrong answer or lost write. Seed 2045829 left a node unready; it is the known issue `voter-move-stalls-after-recovery`.
+On the engine of `22c62842`, seeds 2,000,000 to 2,049,999 of `TestSeeds` had no wrong answer or lost write. Seed 2045829 left a node unready; that is [fixed since](bugs/former-voter-keeps-short-grant.md).
 Of 157 scripts that reproduce earlier bugs on real processes, one failed unexpectedly, with a [peak above `memory_limit`](open-leads.md). Two needed a second run, because their loads were too slow on busy CPUs.

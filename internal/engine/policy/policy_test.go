@@ -24,6 +24,7 @@ func TestChooseGrantDuration(t *testing.T) {
 	}{
 		{"fourth nearest voter plus slack", 0, 514, []int{285, 109, 264, 202, 225}},
 		{"one far voter", 0, 450, []int{20, 20, 20, 20, 300}},
+		{"the farther of two voters", 250, 400, []int{0, 150}},
 		{"a small change is ignored", 540, 540, []int{285, 109, 264, 202, 225}},
 		{"at most half of the period", 0, 1000, []int{900}},
 	} {

@@ -54,7 +54,8 @@ func (t Timing) GetFailoverBudget() time.Duration { return t.Period * 5 / 8 }
 func (t Timing) ChooseGrantDuration(current time.Duration, roundTrips []time.Duration, extraSlack time.Duration) time.Duration {
 	slices.Sort(roundTrips)
 	farthest := roundTrips[len(roundTrips)-1]
-	needed := max(roundTrips[(len(roundTrips)-1)*3/4]+t.GetSlack(), farthest+t.GetSlack()/2) + t.GetRenewalInterval()
+	neededIndex := max((len(roundTrips)-1)*3/4, len(roundTrips)/2) // A lease needs both of two voters.
+	needed := max(roundTrips[neededIndex]+t.GetSlack(), farthest+t.GetSlack()/2) + t.GetRenewalInterval()
 	needed = min(needed+extraSlack, t.GetMaxGrantDuration()).Truncate(time.Millisecond)
 	if current != 0 && (needed-current).Abs() < t.GetSlack()/3 {
 		return current

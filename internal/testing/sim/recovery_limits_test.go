@@ -246,8 +246,29 @@ func TestRecoveryOfASoleVoterNeedsEveryNodeThatMayHaveItsRole(t *testing.T) {
 	})
 }
 
-// The seed restores both disks of a cluster, moves its only voter, and recovers by force. Other engine changes may shift it.
+// Node 1 chooses its grant duration as the only voter. As the source of the recovery, it keeps its role until its lease is stable.
 func TestFormerVoterBecomesReadyAfterRecoveryDuringItsMove(t *testing.T) {
 	t.Parallel()
-	assert.Nil(knownissue.ExpectIntermittentFailure(t, "voter-move-stalls-after-recovery"), Run(2045829, getTraceOutput()).Violation)
+	chosen := getScenarioSettings(1, 1)
+	chosen.leasePeriod, chosen.minLatency, chosen.maxLatency, chosen.jitter = time.Second, 37*time.Millisecond, 38*time.Millisecond, 18*time.Millisecond
+	result := runScript(1, getTraceOutput(), chosen, func(s *simulation) {
+		s.waitUntilServing()
+		s.repeatWrites(1, s.leasePeriod) // The stored commit index lags, so the log of node 1 is ahead of the copy of node 2.
+		s.crashNodes(1)
+		backup := s.getNode(1).disk.cloneDisk()
+		backup.isRolledBack = true
+		s.suspendChecks()
+		s.restoreDisk(1, backup)
+		s.restoreDisk(2, newDisk(s.cluster))
+		s.runFor(3 * s.leasePeriod)
+		s.assignVoterRoles(2)
+		s.runFor(3 * s.leasePeriod)
+		s.resumeRanges()
+		s.runFor(10 * s.leasePeriod)
+		assert.Zero(t, s.getNode(1).process.engine.GetStatus().VoterRangeCount)
+		s.waitUntilServing()
+		s.restartChecks()
+		s.checkWrites()
+	})
+	assert.Nil(t, result.Violation)
 }
