@@ -13,9 +13,10 @@ var (
 )
 
 // chooseHolderInSite returns the first holder that runs and reaches the voters. It returns an isolated holder only if
-// this node is isolated too, and could not forward to a voter instead.
+// this node is isolated too, and could not forward to a voter instead. Two isolated holders would otherwise forward to each other.
 func (op *operation) chooseHolderInSite(isUsable func(*peer) bool) (fallback *peer) {
 	e := op.replica.engine
+	isConnectedVoter := func(p *peer) bool { return p != nil && isUsable(p) && p.isResponsive() && p.health != isolated }
 	for _, id := range e.cluster.GetHolders(e.site, op.replica.id) {
 		wasWatched := e.getPeer(id).holderStream != nil
 		p := e.watchPeer(id)
@@ -26,7 +27,7 @@ func (op *operation) chooseHolderInSite(isUsable func(*peer) bool) (fallback *pe
 		case !isUsable(p) || p.health == leaving:
 		case p.health != isolated || !p.isResponsive():
 			return p
-		case fallback == nil && e.healthMonitor.isolatedSince != 0:
+		case fallback == nil && e.healthMonitor.isolatedSince != 0 && e.countVoters(op.replica.getVoters(), isConnectedVoter) == 0:
 			fallback = p
 		}
 	}

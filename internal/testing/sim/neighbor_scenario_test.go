@@ -11,6 +11,16 @@ import (
 var neighborScenarios = []scenario{
 	{"sole-holder-loses-wan", 3, 1, addNeighbor, cutHolderFromVoters},
 	{"first-of-two-holders-loses-wan", 3, 1, addThreeNeighbors, cutHolderFromVoters},
+	{"site-of-two-copies-reaches-one-voter", 3, 1, func(chosen *settings) {
+		addNeighbor(chosen)
+		chosen.copiesPerSite = 2
+	}, func(s *simulation) {
+		s.dropMessages(nodeIDs{4, 5}, nodeIDs{2, 3})
+		for start := s.now; s.now < start+4*s.leasePeriod; {
+			s.runFor(s.leasePeriod)
+			s.requireSuccess(s.startWrite(4, 0), s.startWrite(5, 1))
+		}
+	}},
 	{"holder-loses-wan-during-write", 3, 1, addNeighbor, func(s *simulation) {
 		holder, neighbor := s.findHolderAndForwarder()
 		s.dropMessages(nodeIDs{holder}, nodeIDs{1, 2, 3})
