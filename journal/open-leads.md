@@ -44,8 +44,7 @@ These were tried on later builds:
 
 ## Possible outages and delays
 
-- By reading, a restarted node holds its writes while its majority needs [another voter that has missed the first settings](bugs/voter-without-settings-holds-writes.md).
-- A site that reaches only one voter gets `CLUSTERDOWN` for about 7 s after a voter's restart (reproduced, as at ef148fdb).
+- A site that reaches only one voter once got `CLUSTERDOWN` for about 7 s after a voter's restart. A new run found [a lasting outage of such sites with two copies](bugs/isolated-copies-forward-to-each-other.md), and otherwise only 0.5 s.
 - The `recover` of ef148fdb leaves a partly upgraded cluster down. `recover --destroyed` refuses if no voter is left and the operator's clock is over 5 s wrong.
 - A `WATCH` of the Go client that was never sent to a paused node fails only after 6 s. One of 14 overloaded bulk loads got a single `TRYAGAIN`.
 - A follower learns of a new keyspace 2 s late. `node replace` under the same name drops a certificate's extra hosts. Commands and imports read a password file only once.

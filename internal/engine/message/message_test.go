@@ -137,3 +137,14 @@ func FuzzDecoder(f *testing.F) {
 		}
 	})
 }
+
+// The record of wire version 9 has no body, like that of the zero value.
+func TestUnverifiedSettingsHaveOptionalBody(t *testing.T) {
+	require.Equal(t, UnverifiedSettingsKind.AppendTo(nil, 0), UnverifiedSettings{}.AppendTo(nil))
+	for _, expected := range []UnverifiedSettings{{}, {HasStartedIntact: true}} {
+		d := NewDecoder(expected.AppendTo(nil), rangeCount)
+		require.True(t, d.ReadNext())
+		require.Equal(t, expected, d.ReadUnverifiedSettings())
+		require.True(t, d.IsValid())
+	}
+}

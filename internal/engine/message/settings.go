@@ -12,7 +12,6 @@ import (
 const (
 	SettingsChunkKind Kind = iota + 48
 	ConfirmationAgeKind
-	// UnverifiedSettingsKind has no body. It is in each LeaseReply of a node that may have lost a change of the settings.
 	UnverifiedSettingsKind
 	SettingsAttestationKind
 )
@@ -69,6 +68,23 @@ func (m ConfirmationAge) AppendTo(buffer []byte) []byte {
 
 // ReadConfirmationAge decodes the current record.
 func (d *Decoder) ReadConfirmationAge() time.Duration { return field.ReadDuration(&d.body) }
+
+// UnverifiedSettings is in each LeaseReply of a node that may have lost a change of the settings.
+type UnverifiedSettings struct {
+	// HasStartedIntact means that its Raft log shows that it has lost no disk. Wire version 9 omits it.
+	HasStartedIntact bool
+}
+
+// AppendTo appends the record.
+func (m UnverifiedSettings) AppendTo(buffer []byte) []byte {
+	buffer, offset := beginRecord(buffer, UnverifiedSettingsKind, 0)
+	return finishWithOptionalNumber(buffer, offset, wire.EncodeBool(m.HasStartedIntact))
+}
+
+// ReadUnverifiedSettings decodes the current record.
+func (d *Decoder) ReadUnverifiedSettings() UnverifiedSettings {
+	return UnverifiedSettings{HasStartedIntact: d.body.HasMore() && d.body.ReadBool()}
+}
 
 // SettingsAttestation says that Node had no newer settings than the sender, Age ago. Wire version 8 skips it.
 type SettingsAttestation struct {

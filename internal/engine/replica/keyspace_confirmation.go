@@ -36,7 +36,7 @@ func (e *Engine) isConfigurationConfirmed() bool {
 // lost a change with their disk, and a peer relays only such a time.
 func (e *Engine) confirmConfiguration(majorityAnsweredAt clock.Instant) {
 	state := &e.confirmation.configuration
-	if !state.isConfirmed.Load() && (max(majorityAnsweredAt, e.confirmation.tracker.GetRelayedAt()) >= max(e.startedAt, 1) || e.completesMajorityItself()) {
+	if !state.isConfirmed.Load() && (max(majorityAnsweredAt, e.confirmation.tracker.GetRelayedAt()) >= max(e.startedAt, 1) || e.hasIntactMajorityAnswered()) {
 		state.isConfirmed.Store(!slices.ContainsFunc(e.peerList, func(p *peer) bool { return p.isLive && e.hasNewerConfiguration(p) }))
 	}
 	held := state.heldReads
@@ -50,16 +50,14 @@ func (e *Engine) confirmConfiguration(majorityAnsweredAt clock.Instant) {
 	}
 }
 
-// completesMajorityItself covers a voter that has missed the cluster's first settings. It cannot tell that from a loss of their
-// file, so they stay unverified while another voter is down. But its log is intact, so it has lost no configuration with a disk.
-func (e *Engine) completesMajorityItself() bool {
-	if !e.confirmation.verification.hasStartedIntact || e.options.Settings != nil && e.options.Settings.Timestamp != 0 {
-		return false
-	}
+// hasIntactMajorityAnswered covers voters that have missed the cluster's first settings. They cannot tell that from a loss of the
+// file, so their settings stay unverified while another voter is down. But their logs are intact, so they have lost no configuration.
+func (e *Engine) hasIntactMajorityAnswered() bool {
 	hasAnswered := func(p *peer) bool {
-		return p == e.self || p != nil && p.holderStream != nil && p.holderStream.settingsReplies.GetVerifiedAt() >= max(e.startedAt, 1)
+		return p != nil && p.holderStream != nil && p.holderStream.settingsReplies.GetIntactAt() >= max(e.startedAt, 1)
 	}
-	return slices.ContainsFunc(e.replicaList, func(r *replica) bool { return r.isVoting() && e.isQuorum(r.getVoters(), hasAnswered) })
+	return len(e.confirmation.voters) > 0 && e.isQuorum(e.confirmation.voters, hasAnswered) ||
+		slices.ContainsFunc(e.replicaList, func(r *replica) bool { return e.isQuorum(r.getVoters(), hasAnswered) })
 }
 
 func (e *Engine) hasNewerConfiguration(p *peer) bool {

@@ -237,7 +237,8 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 	case message.SettingsAttestationKind:
 		e.receiveAttestation(p, &p.holderStream.settings, p.holderStream.settingsReplies.Current.EchoAt, d)
 	case message.UnverifiedSettingsKind:
-		p.holderStream.settingsReplies.Current.IsUnverified = true
+		reply := &p.holderStream.settingsReplies.Current
+		reply.IsUnverified, reply.HasStartedIntact = true, d.ReadUnverifiedSettings().HasStartedIntact
 	case message.RegionRelaysKind:
 		if nodes := d.ReadRegionRelays(); d.IsValid() {
 			e.receiveRegionRelays(p, nodes)

@@ -20,7 +20,7 @@ func (e *Engine) appendVerification(payload []byte) []byte {
 	if e.confirmation.verification.isComplete {
 		return payload
 	}
-	return message.UnverifiedSettingsKind.AppendTo(payload, 0)
+	return message.UnverifiedSettings{HasStartedIntact: e.confirmation.verification.hasStartedIntact}.AppendTo(payload)
 }
 
 func (e *Engine) hasVerifiedSettingsFile() bool {

@@ -75,6 +75,9 @@ func (t *Tracker) AcceptReply(r *Replies, x *Exchange, own *settings.Settings, n
 		if !r.Current.IsUnverified {
 			r.verifiedAt = r.confirmedAt
 		}
+		if !r.Current.IsUnverified || r.Current.HasStartedIntact {
+			r.intactAt = r.confirmedAt
+		}
 	}
 	if !r.Current.IsUnverified {
 		r.unverifiedSince = 0

@@ -21,6 +21,8 @@ type Reply struct {
 	HasConfirmationAge bool
 	// IsUnverified means that the sender may have lost a change with its disk.
 	IsUnverified bool
+	// HasStartedIntact means that it has its Raft log even so, and therefore every configuration that it has stored.
+	HasStartedIntact bool
 }
 
 // Replies summarizes the replies of one lease stream.
@@ -30,14 +32,15 @@ type Replies struct {
 
 	confirmedAt     clock.Instant // The latest echo at which the voter had no newer settings.
 	verifiedAt      clock.Instant // The latest such echo with verified settings.
+	intactAt        clock.Instant // The latest such echo with verified settings, or with HasStartedIntact.
 	unverifiedSince clock.Instant // Zero if the last reply had verified settings.
 }
 
 // GetConfirmedAt returns the latest time at which the voter had no newer settings, or zero.
 func (r *Replies) GetConfirmedAt() clock.Instant { return r.confirmedAt }
 
-// GetVerifiedAt is GetConfirmedAt for the replies with verified settings.
-func (r *Replies) GetVerifiedAt() clock.Instant { return r.verifiedAt }
+// GetIntactAt is GetConfirmedAt for the replies of a voter that has lost no configuration with a disk.
+func (r *Replies) GetIntactAt() clock.Instant { return r.intactAt }
 
 // FindMajorityConfirmation returns when a majority of voters last confirmed the settings, and whether a majority can do so
 // again. getReplies returns nil for a voter without a stream.

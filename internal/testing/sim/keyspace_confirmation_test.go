@@ -31,17 +31,47 @@ func (s *simulation) startRegionalCommands(id topology.NodeID) {
 	s.runFor(4 * time.Second)
 }
 
+func useVersion8(chosen *settings) { chosen.startsAtVersion8 = true }
+
+// missFirstSettings stores the first settings while the absent voters are down, and then leaves only the voters 2 to 4 running.
+func (s *simulation) missFirstSettings(absent ...topology.NodeID) {
+	s.crashNodes(absent...)
+	s.finishUpgrade(s.getNode(1))
+	s.runFor(s.leasePeriod)
+	s.retireNode(1)
+	s.retireNode(5)
+	s.runFor(s.leasePeriod)
+	s.startNodes(absent...)
+}
+
+func (s *simulation) restartAfterMissedSettings(id topology.NodeID) {
+	s.missFirstSettings(3)
+	s.waitUntilServing()
+	s.crashNodes(id)
+	s.startNodes(id)
+	s.requireWriteWithin(id, 3*s.leasePeriod)
+}
+
 var keyspaceConfirmationScenarios = []scenario{
-	{"needed-voter-missed-the-first-settings", 5, 0, func(chosen *settings) { chosen.startsAtVersion8 = true }, func(s *simulation) {
-		s.crashNode(s.getNode(3))
-		s.finishUpgrade(s.getNode(1))
-		s.runFor(s.leasePeriod)
-		s.retireNode(1)
-		s.retireNode(5)
-		s.runFor(s.leasePeriod)
-		s.startNode(s.getNode(3))
+	{"needed-voter-missed-the-first-settings", 5, 0, useVersion8, func(s *simulation) {
+		s.missFirstSettings(3)
 		s.waitUntilServing()
 		s.waitForCommands()
+	}},
+	{"two-needed-voters-missed-the-first-settings", 5, 0, useVersion8, func(s *simulation) {
+		s.missFirstSettings(3, 4)
+		s.waitUntilServing()
+		s.waitForCommands()
+	}},
+	{"voter-that-missed-the-first-settings-restarts", 5, 0, useVersion8, func(s *simulation) { s.restartAfterMissedSettings(3) }},
+	{"holder-restarts-beside-voter-that-missed-the-first-settings", 5, 1, useVersion8, func(s *simulation) { s.restartAfterMissedSettings(6) }},
+	{"emptied-voter-confirms-no-configuration", 3, 0, nil, func(s *simulation) {
+		s.crashNodes(1, 2, 3)
+		s.restoreDisk(1, newDisk(s.cluster))
+		s.startNodes(2) // The voters 1 and 3 may have stored a change without it.
+		if s.runFor(2 * s.leasePeriod); s.getNode(2).process.engine.IsConfigurationConfirmed(topology.GlobalKeyspace) {
+			s.failf("residency", "node 2 has confirmed its configuration with the emptied node 1")
+		}
 	}},
 	{"emptied-node-lacks-a-keyspace", 3, 3, useLaterKeyspace, func(s *simulation) {
 		initial := s.cluster

@@ -53,6 +53,7 @@ var mutations = []mutation{
 	{"keyspace-feeds-other-sites", "engine/replica/keyspace.go", "channel == transport.LeaseChannel ||", "true ||"},
 	{"keyspace-is-served-everywhere", "engine/replica/keyspace.go", "residency.CheckRequest(e.cluster, e.site, request.Keys)", "error(nil)"},
 	{"keyspace-unconfirmed-node-forwards", "engine/replica/keyspace_confirmation.go", "case e.isConfigurationConfirmed() && !e.mayHaveLeftKeyspace(path) ||", "case !e.mayHaveLeftKeyspace(path) ||"},
+	{"keyspace-emptied-voter-confirms", "engine/settingssync/confirmation.go", "!r.Current.IsUnverified || r.Current.HasStartedIntact", "true"},
 	{"keyspace-neighbor-trusts-forward", "engine/replica/keyspace_confirmation.go", "case e.hasForeignKey(op.request):", "case false:"},
 	{"keyspace-forward-ignores-rank", "engine/replica/keyspace_confirmation.go", "return keyspace != nil && p != e.self &&", "return false && p != e.self &&"},
 	{"keyspace-forwarder-has-no-streams", "engine/replica/settings_confirmation.go", "if e.isKeyspaceServed.Load() &&", "if !e.isOutsideKeyspace() &&"},
