@@ -54,7 +54,7 @@ because votes, reports and a winner's first append wait a second or more on the 
 
 | Attempt | Seeds below 250 ms | Elections in the two seeds with most (80 and 93 before) | Failed reads (none before) |
 |---|---|---|---|
-| No rebalancing to a voter with much more steal | 11 | 74, 79 | 5 |
-| Nor any while writes queue between the voters | 12 | 74, 71 | 5 |
-| Instead, a voter that has heard of the winner on the lease channel waits for its first append | 10 | 87, 83 | 4 |
-| Also, in an overload, every voter that reaches the leader waits before it campaigns | 10 | 75, 56 | 1 |
+| No rebalancing to a voter with much more steal | 10 | 74, 79 | 5 |
+| Nor any while writes queue between the voters | 11 | 74, 71 | 5 |
+| Instead, a voter that has heard of the winner on the lease channel waits for its first append | 9 | 87, 83 | 4 |
+| Also, in an overload, every voter that reaches the leader waits before it campaigns | 9 | 75, 56 | 1 |
