@@ -20,14 +20,14 @@ import (
 )
 
 const (
-	nodeCount, cardCount, valueSize = 8, 3000, 2048
+	cardCount, valueSize = 3000, 2048
 	// Among unusedKeyCount keys none is written twice, so their freezes are unscheduled.
 	unusedKeyCount = 1 << 40
 	// Each disturbance is reported in two parts: the settlingTime, and the rest.
 	warmUpTime, steadyTime, settlingTime = 7 * time.Second, 4 * time.Second, 3 * time.Second
 )
 
-// run is the cluster and the load of one scenario.
+// run is the cluster and the load of one scenario or cell.
 type run struct {
 	flags
 	ctx     context.Context
@@ -44,9 +44,9 @@ type run struct {
 	wrongReplyCount          atomic.Int64
 }
 
-func runScenario(ctx context.Context, parsed flags, s scenario) (err error) {
+func runOnNewCluster(ctx context.Context, parsed flags, measure func(*run) error) (err error) {
 	r := &run{flags: parsed}
-	if r.cluster, err = devcluster.Start(ctx, devcluster.Options{Executable: parsed.Executable, ProcessorCount: 2}); err != nil {
+	if r.cluster, err = devcluster.Start(ctx, devcluster.Options{Executable: parsed.Executable, Topology: parsed.Topology, ProcessorCount: parsed.ProcessorCount}); err != nil {
 		return err
 	}
 	var cancel context.CancelFunc
@@ -55,6 +55,23 @@ func runScenario(ctx context.Context, parsed flags, s scenario) (err error) {
 		cancel()
 		err = errors.Join(err, r.group.Wait(), r.cluster.Stop())
 	}()
+	r.assignRoles()
+	if err := r.pinNodes(); err != nil {
+		return err
+	}
+	if err := measure(r); err != nil {
+		return err
+	}
+	if count := r.wrongReplyCount.Load(); count > 0 {
+		return fmt.Errorf("%d replies were wrong", count)
+	}
+	return nil
+}
+
+func (s scenario) measure(r *run) error {
+	if len(r.nonVoterOrigins) == 0 {
+		return fmt.Errorf("topology %s has fewer than two sites that do not vote", r.Topology)
+	}
 	if err := r.startSteadyLoad(s); err != nil {
 		return err
 	}
@@ -71,7 +88,7 @@ func runScenario(ctx context.Context, parsed flags, s scenario) (err error) {
 		}
 	}
 	for elapsed := time.Second; elapsed <= r.Duration+protocol.AnswerTimeout; elapsed += time.Second {
-		if err := retry.Sleep(ctx, time.Until(disturbedAt.Add(elapsed))); err != nil {
+		if err := retry.Sleep(r.ctx, time.Until(disturbedAt.Add(elapsed))); err != nil {
 			return err
 		}
 		if r.IsTraced {
@@ -79,15 +96,15 @@ func runScenario(ctx context.Context, parsed flags, s scenario) (err error) {
 		}
 	}
 	r.printReport(s.name, steadyAt, disturbedAt)
-	if count := r.wrongReplyCount.Load(); count > 0 {
-		return fmt.Errorf("%d replies were wrong", count)
-	}
 	return nil
 }
 
 func (r *run) pinNodes() error {
+	if len(r.CPUs) != len(r.cluster.Nodes) {
+		return fmt.Errorf("--cpus has %d elements, expected %d", len(r.CPUs), len(r.cluster.Nodes))
+	}
 	manifest, err := devcluster.LoadManifest(r.cluster.Directory)
-	for index := 0; err == nil && index < nodeCount; index++ {
+	for index := 0; err == nil && index < len(r.CPUs); index++ {
 		err = runCommand("taskset -apc %d %d", r.CPUs[index], manifest.Nodes[index].PID)
 	}
 	return err
@@ -108,13 +125,17 @@ func (r *run) assignRoles() {
 	}
 }
 
-func (r *run) startSteadyLoad(s scenario) (err error) {
-	r.assignRoles()
+// connectEdgeClient also stores the cards that the checks read.
+func (r *run) connectEdgeClient() (err error) {
 	if r.edgeClient, err = client.Connect(r.ctx, client.Options{ConfigPath: r.cluster.GetConfigPath(), Site: r.edge.Site}); err != nil {
 		return err
 	}
 	context.AfterFunc(r.ctx, r.edgeClient.Close)
-	if err := errors.Join(r.pinNodes(), r.loadCards()); err != nil {
+	return r.loadCards()
+}
+
+func (r *run) startSteadyLoad(s scenario) error {
+	if err := r.connectEdgeClient(); err != nil {
 		return err
 	}
 	if err := r.startWrites(r.ctx, "writes", r.Capacity*s.writePercent/100, r.origins, 512, "{card:%d}:limit"); err != nil {
@@ -131,7 +152,14 @@ func (r *run) startSteadyLoad(s scenario) (err error) {
 	r.startStream(r.ctx, "checks", 500, checks.sendCheck)
 	if s.hasSlowSite {
 		r.startStream(r.ctx, "client", 100, r.sendClientCheck)
-		return r.startProxyChecks()
+		address, _, err := r.startProxy()
+		if err == nil {
+			checks, err = r.openConnections([]string{address}, 256)
+		}
+		if err != nil {
+			return err
+		}
+		r.startStream(r.ctx, "proxy", 100, checks.sendCheck)
 	}
 	return nil
 }
@@ -153,10 +181,11 @@ func (r *run) addStream(name string) *stream {
 	return s
 }
 
-func (r *run) startStream(ctx context.Context, name string, rate int, send sender) {
+func (r *run) startStream(ctx context.Context, name string, rate int, send sender) *stream {
 	s := r.addStream(name)
 	s.rate.Store(int64(rate))
 	go s.sendRequests(ctx, send)
+	return s
 }
 
 func (r *run) startWrites(ctx context.Context, name string, rate int, addresses []string, connectionCount int, keyFormat string, greetings ...string) error {
@@ -178,11 +207,12 @@ func (r *run) sendClientCheck(finish func(error)) {
 	}()
 }
 
-func (r *run) startProxyChecks() error {
+// startProxy starts a proxy at the site of edge.
+func (r *run) startProxy() (address string, processID int, err error) {
 	proxy := exec.CommandContext(r.ctx, r.Executable, "proxy", "--config", r.cluster.GetConfigPath(), "--site", r.edge.Site, "--listen", "127.0.0.1:0")
 	output, _ := proxy.StdoutPipe() // Start fails without it.
 	if err := proxy.Start(); err != nil {
-		return err
+		return "", 0, err
 	}
 	r.group.Go(func() error {
 		_ = proxy.Wait() // The end of the run kills it.
@@ -190,14 +220,10 @@ func (r *run) startProxyChecks() error {
 	})
 	line, err := bufio.NewReader(output).ReadString('\n')
 	if err != nil {
-		return fmt.Errorf("the proxy has printed no address: %w", err)
+		return "", 0, fmt.Errorf("the proxy has printed no address: %w", err)
 	}
 	words := strings.Fields(line)
-	checks, err := r.openConnections(words[len(words)-1:], 256)
-	if err == nil {
-		r.startStream(r.ctx, "proxy", 100, checks.sendCheck)
-	}
-	return err
+	return words[len(words)-1], proxy.Process.Pid, nil
 }
 
 func (r *run) measureSteadyCores() error {

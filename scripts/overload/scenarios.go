@@ -115,9 +115,10 @@ func floodEdgeWithReads(ctx context.Context, r *run) error {
 	return nil
 }
 
-func restartVoter(ctx context.Context, r *run) error {
-	name := r.voters[0].Name
-	if err := errors.Join(r.cluster.KillNode(ctx, name), r.cluster.StartNode(ctx, name)); err != nil {
+func restartVoter(ctx context.Context, r *run) error { return r.restartNode(ctx, r.voters[0]) }
+
+func (r *run) restartNode(ctx context.Context, node *devcluster.Node) error {
+	if err := errors.Join(r.cluster.KillNode(ctx, node.Name), r.cluster.StartNode(ctx, node.Name)); err != nil {
 		return err
 	}
 	return r.pinNodes()

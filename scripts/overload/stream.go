@@ -24,9 +24,10 @@ type stream struct {
 	name string
 	rate atomic.Int64
 
-	mutex       sync.Mutex
-	samples     []sample
-	errorCounts map[string]int
+	mutex         sync.Mutex
+	samples       []sample
+	errorCounts   map[string]int
+	finishedCount int
 }
 
 // sample is one request. Its latency is zero unless it has succeeded.
@@ -60,12 +61,18 @@ func (s *stream) addSample(scheduledAt time.Time) (finish func(error)) {
 	return func(err error) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if err == nil {
+		if s.finishedCount++; err == nil {
 			s.samples[index].latency = time.Since(scheduledAt)
 		} else {
 			s.errorCounts[err.Error()]++
 		}
 	}
+}
+
+func (s *stream) hasUnansweredRequests() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.finishedCount < len(s.samples)
 }
 
 // summary has the sorted latencies of the requests that succeeded.
@@ -90,6 +97,19 @@ func (s *stream) summarizeInterval(start time.Time, duration time.Duration) (res
 	return result
 }
 
+// getGoodput returns the successful replies a second that arrived in an interval.
+func (s *stream) getGoodput(start time.Time, duration time.Duration) float64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	count := 0
+	for _, sample := range s.samples {
+		if offset := sample.scheduledAt.Sub(start) + sample.latency; sample.latency > 0 && offset >= 0 && offset < duration {
+			count++
+		}
+	}
+	return float64(count) / duration.Seconds()
+}
+
 func (s summary) getQuantileMs(share float64) int64 {
 	if len(s.latencies) == 0 {
 		return 0
@@ -105,8 +125,8 @@ func (s summary) String() string {
 const maxPipelineDepth = 2048
 
 type request struct {
-	arguments []string
-	// expectedReply is a part of the correct reply.
+	commands [][]string
+	// expectedReply is a part of the correct reply to the last command.
 	expectedReply string
 	finish        func(error)
 }
@@ -115,11 +135,13 @@ type request struct {
 type connections struct {
 	queues    []chan request
 	nextIndex atomic.Int64
+	// batchSize consecutive requests use one connection, which saves system calls.
+	batchSize int64
 }
 
 // openConnections opens count connections to each address, and sends greetings on each. They close at the end of the run.
 func (r *run) openConnections(addresses []string, count int, greetings ...string) (*connections, error) {
-	c := new(connections)
+	c := &connections{batchSize: 1}
 	for index := range count * len(addresses) {
 		socket, err := net.Dial("tcp", addresses[index%len(addresses)])
 		if err != nil {
@@ -127,7 +149,7 @@ func (r *run) openConnections(addresses []string, count int, greetings ...string
 		}
 		queue, unanswered := make(chan request, maxPipelineDepth), make(chan request, maxPipelineDepth)
 		for _, greeting := range greetings {
-			queue <- request{strings.Fields(greeting), "+OK", func(error) {}}
+			queue <- request{[][]string{strings.Fields(greeting)}, "+OK", func(error) {}}
 		}
 		c.queues = append(c.queues, queue)
 		context.AfterFunc(r.ctx, func() { _ = socket.Close() })
@@ -145,7 +167,9 @@ func writeRequests(ctx context.Context, socket net.Conn, queue <-chan request, u
 		case <-ctx.Done():
 			return
 		case next := <-queue:
-			output = protocol.AppendCommand(output, next.arguments...)
+			for _, arguments := range next.commands {
+				output = protocol.AppendCommand(output, arguments...)
+			}
 			unanswered <- next
 		}
 		if len(queue) == 0 || len(output) > 64<<10 {
@@ -158,7 +182,11 @@ func writeRequests(ctx context.Context, socket net.Conn, queue <-chan request, u
 func (r *run) readReplies(socket net.Conn, unanswered <-chan request) {
 	reader := protocol.Reader{Source: socket}
 	for sent := range unanswered {
-		reply, err := reader.ReadBorrowedReply()
+		var reply []byte
+		var err error
+		for range sent.commands {
+			reply, err = reader.ReadBorrowedReply()
+		}
 		if err == nil && protocol.IsErrorReply(reply) {
 			err = errors.New(string(bytes.TrimSpace(reply)))
 		} else if err == nil && !bytes.Contains(reply, []byte(sent.expectedReply)) {
@@ -170,7 +198,7 @@ func (r *run) readReplies(socket net.Conn, unanswered <-chan request) {
 
 func (c *connections) sendRequest(next request) {
 	select {
-	case c.queues[c.nextIndex.Add(1)%int64(len(c.queues))] <- next:
+	case c.queues[c.nextIndex.Add(1)/c.batchSize%int64(len(c.queues))] <- next:
 	default:
 	}
 }
@@ -179,13 +207,13 @@ func (c *connections) sendRequest(next request) {
 func (c *connections) newWriter(keyFormat string, keyCount, size int) sender {
 	return func(finish func(error)) {
 		key := fmt.Sprintf(keyFormat, rand.IntN(keyCount))
-		c.sendRequest(request{[]string{"SET", key, drawValue(key, size)}, "+OK", finish})
+		c.sendRequest(request{[][]string{{"SET", key, drawValue(key, size)}}, "+OK", finish})
 	}
 }
 
 func (c *connections) sendCheck(finish func(error)) {
 	keys := drawCardKeys()
-	c.sendRequest(request{append([]string{"MGET"}, keys...), keys[1], finish})
+	c.sendRequest(request{[][]string{append([]string{"MGET"}, keys...)}, keys[1], finish})
 }
 
 func drawCardKeys() []string {
