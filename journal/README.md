@@ -34,6 +34,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 ## Overload and slow machines
 
 - [One admission queue that starts open](admission-queue.md)
+- [Each kind of request at its limit](request-matrix.md)
 - [Excluding a holder that cannot keep up](exclusion.md)
 - [Leases while most voters are saturated](saturated-voters.md)
 - [Admission on machines with steal](stolen-cpu.md)

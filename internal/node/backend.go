@@ -82,6 +82,10 @@ func (s *server) Submit(request *command.Request, done func(reply []byte, isLoca
 	}
 }
 
+func (s *server) checkAdmission(request *command.Request, inputDelay time.Duration) error {
+	return s.getEngines().GetEngine(s.GetCluster().LocateHashedKeys(request.Slot, request.Keys)).CheckAdmission(request, inputDelay)
+}
+
 // ReadElapsedTime implements resp.Backend.
 func (s *server) ReadElapsedTime() clock.Instant {
 	reading := s.clock.ReadFast()

@@ -44,6 +44,7 @@ func (s *server) createClientServer() (func() error, error) {
 		options.CheckUsersConfirmed = s.checkUsersConfirmed
 	}
 	options.PrefetchKeys, options.GetUrgentKeys, options.AuditLog = s.prefetchKeys, s.getUrgentKeys, &s.auditLog
+	options.CheckAdmission = s.checkAdmission
 	if s.clients, err = resp.NewServer(s, options); err != nil {
 		return nil, err
 	}

@@ -74,6 +74,8 @@ type flowQueue[Write any] struct {
 	flow    Flow
 	tickets TicketList[Write]
 	debt    Cost // The cost served beyond the flow's turns, each of which repays one unit.
+	// wasHot is set once the flow has been long and hot. It is no longer so when its origin has refused its later writes.
+	wasHot bool
 }
 
 // subclassQueue serves its flows by deficit round robin.
@@ -110,6 +112,10 @@ const (
 	hotFlowShare = 0.25
 )
 
+func (q *subclassQueue[Write]) isHotFlow(ticket *Ticket[Write]) bool {
+	return Cost(len(ticket.queue.tickets))*GetCost(ticket.size) > hotFlowShare*q.cost
+}
+
 // FairQueue orders writes by strict classes, and fairly between the slots of a class, so that a hot hash tag or range
 // delays only its own writes. Each operation takes amortized constant time for each unit of cost.
 type FairQueue[Write any] struct {
@@ -133,6 +139,16 @@ func (q *FairQueue[Write]) HasWritesAhead(class Class) bool {
 	return q.GetCost(OrdinaryClass) > 0 || q.GetCost(class) > 0
 }
 
+// GetFlowDelay returns how long the oldest write of flow has waited.
+func (q *FairQueue[Write]) GetFlowDelay(now clock.Instant, flow Flow) time.Duration {
+	if queue := q.subclasses[flow.Class][flow.Subclass].flows[flow.Slot]; queue != nil {
+		if first := queue.tickets.GetFirst(); first != nil {
+			return now.Sub(first.queuedAt)
+		}
+	}
+	return 0
+}
+
 // AddWrite queues a write of size bytes.
 func (q *FairQueue[Write]) AddWrite(now clock.Instant, write Write, flow Flow, size int) *Ticket[Write] {
 	subclass := &q.subclasses[flow.Class][flow.Subclass]
@@ -147,6 +163,7 @@ func (q *FairQueue[Write]) AddWrite(now clock.Instant, write Write, flow Flow, s
 	ticket := &Ticket[Write]{Write: write, size: size, queuedAt: now, queue: queue}
 	queue.tickets, subclass.arrivals = append(queue.tickets, ticket), append(subclass.arrivals, ticket)
 	subclass.cost += GetCost(size)
+	queue.wasHot = queue.wasHot || Cost(len(queue.tickets)) > minWindow && subclass.isHotFlow(ticket)
 	return ticket
 }
 
@@ -213,8 +230,7 @@ func (q *FairQueue[Write]) VisitOverdueWrites(now clock.Instant, maxDelay time.D
 				if delay := now.Sub(oldest.queuedAt); delay <= maxDelay && (delay <= sheddingDelay || now >= subclass.shedsUntil) {
 					break
 				}
-				isHotFlow := Cost(len(oldest.queue.tickets))*GetCost(oldest.size) > hotFlowShare*subclass.cost
-				if class == OrdinaryClass && !isHotFlow { // The server submits a refused bulk write again.
+				if class == OrdinaryClass && !oldest.queue.wasHot && !subclass.isHotFlow(oldest) { // The server submits a refused bulk write again.
 					subclass.shedsUntil = now.Add(sheddingDelay)
 				}
 				subclass.arrivals.removeFirst()

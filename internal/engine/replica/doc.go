@@ -18,8 +18,8 @@
 // # One write
 //
 //  1. Submit creates an operation (origin_operation.go). It waits for capacity in the window to its leader
-//     (origin_window.go). routeWrite forwards it if this node cannot be its origin (origin_route.go), and otherwise
-//     sendWrite sends a proposal (origin_write.go).
+//     (origin_window.go), unless an overload refuses it at once (origin_early_refusal.go). routeWrite forwards it if
+//     this node cannot be its origin (origin_route.go), and otherwise sendWrite sends a proposal (origin_write.go).
 //  2. The leader admits the proposal and loads the records of its keys (leader_records.go). processProposals evaluates
 //     the command (leader_proposal.go), chooses the time at which it becomes visible (leader_schedule.go), and
 //     appends the new values and the reply as one entry.

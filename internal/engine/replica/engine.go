@@ -119,6 +119,7 @@ type Engine struct {
 	repeatedReadCount     atomic.Uint64
 	clockWaitMicroseconds atomic.Uint64
 	isKeyspaceServed      atomic.Bool
+	earlyRefusal          earlyRefusalState
 	replicas              []atomic.Pointer[replica] // Indexed by range; allocated on first use.
 
 	replicaList []*replica
@@ -412,6 +413,7 @@ func (e *Engine) runTick() {
 	e.publishChanges()
 	e.expireForwards()
 	e.pruneWriteHistory()
+	e.updateSaturation()
 	e.advanceWindows()
 	e.submitUpdates()
 	e.startCheckpointIfDue()

@@ -49,6 +49,9 @@ func (w *writeWindow) hasUnpipelinedCapacity(op *operation) bool {
 // of them waits, which keeps their order.
 func (op *operation) enterWindow() {
 	r := op.replica
+	if op.refuseIfOverloaded() {
+		return
+	}
 	if r.windowCount == 0 {
 		r.windowPeer = r.leaderHint
 	}
@@ -65,6 +68,8 @@ func (op *operation) enterWindow() {
 		w.startWrite(op)
 	} else if e := r.engine; e.origin.operationBytes-op.getMemorySize() > e.getWriteMemoryLimit(op.request.Priority, false) {
 		op.finish(replyLeaderOverloaded, message.Refused) // It had the memory of urgent writes, but not their rate.
+	} else if w.isBehindOverloadedSlot(op) {
+		op.refuseExcessWrite(replyLeaderOverloaded)
 	} else {
 		w.queueWrite(op)
 		w.checkQueuedRenewal(op)
@@ -108,6 +113,11 @@ func (w *writeWindow) refuseQueuedWrite(op *operation) {
 	op.finish(replyLeaderOverloaded, message.Refused)
 }
 
+func (w *writeWindow) refuseOverdueWrite(op *operation) {
+	w.dequeueWrite(op)
+	op.refuseExcessWrite(replyLeaderOverloaded)
+}
+
 func (w *writeWindow) startWrite(op *operation) {
 	if !op.isUrgent && op.replica.engine.clock.now.Add(w.getExpectedDelay(op)) > op.deadline {
 		op.finish(replyLeaderOverloaded, message.Refused)
@@ -140,7 +150,7 @@ func (e *Engine) advanceWindows() {
 	for _, p := range e.peerList {
 		w := &p.window
 		if w.startUncheckedRenewals(e); w.queue.GetTotalCost() > 0 {
-			w.queue.VisitOverdueWrites(e.clock.now, maxWindowDelay, w.refuseQueuedWrite)
+			w.queue.VisitOverdueWrites(e.clock.now, maxWindowDelay, w.refuseOverdueWrite)
 			waiting = append(waiting, w)
 		}
 	}

@@ -140,11 +140,11 @@ func (r *replica) receiveRefusal(sequence uint64, shortage message.Shortage) {
 	index := slices.IndexFunc(r.writes, func(op *operation) bool { return op.sequence == sequence })
 	if index >= 0 && !r.writes[index].isResent {
 		r.engine.origin.proposalWindow.DiscardWrites(r.writes[index].offset)
-		reply := replyLeaderOverloaded
 		if shortage.Node != 0 {
-			reply = r.engine.encodeShortage(shortage)
+			r.writes[index].finish(r.engine.encodeShortage(shortage), message.Refused)
+		} else {
+			r.writes[index].refuseExcessWrite(replyLeaderOverloaded)
 		}
-		r.writes[index].finish(reply, message.Refused)
 		r.writes = slices.Delete(r.writes, index, index+1)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/leasekv/leasekv/internal/core/lineage"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/core/recovery"
+	"github.com/leasekv/leasekv/internal/engine/policy"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/compression"
 )
@@ -76,6 +77,7 @@ type replica struct {
 	uncertainUntil       clock.Instant
 	windowCount          int // Writes that wait in the window of windowPeer.
 	windowPeer           *peer
+	refusals             policy.RefusalCache
 	wakeAt               clock.Instant
 
 	// The voter role.

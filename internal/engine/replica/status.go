@@ -53,6 +53,7 @@ func (e *Engine) buildStatus(replicas []*replica) status.Protocol {
 		result.LeadMs = convertToMilliseconds(e.scheduler.visibility.GetLead())
 	}
 	result.WaitedReadCount += e.repeatedReadCount.Load()
+	result.RefusedWriteCount += e.earlyRefusal.refusedCount.Load()
 	result.ReadClockWaitUs += e.clockWaitMicroseconds.Load()
 	result.Exclusion = describeExclusion(e.exclusion.cause)
 	result.IsPausing = e.slowNode.isSlowVoter || e.isStarved()

@@ -26,8 +26,9 @@ type Driver struct {
 	// shards, that would delay the caller's work for the others.
 	isOnlyShard bool
 	// isMostlyIdle means that a call and the flush after it are short.
-	isMostlyIdle atomic.Bool
-	tasks        sync.WaitGroup // The engine's blocking work.
+	isMostlyIdle   atomic.Bool
+	isWakingPoller atomic.Bool
+	tasks          sync.WaitGroup // The engine's blocking work.
 
 	// These fields belong to the goroutine that has set isBusy.
 	wakeAt      time.Duration // Zero while the timer is not set.
@@ -140,9 +141,11 @@ const minPollerUtilization = 0.1
 
 // wakePoller makes an idle thread poll the network. The thread that returns from a blocking poll with one goroutine
 // wakes no other, so clients' reads would go unnoticed until this call ends.
+//
+// While no thread is idle, further goroutines would overflow the processor's run queue, and delay those behind them for a second.
 func (d *Driver) wakePoller() {
-	if d.utilization.utilization > minPollerUtilization {
-		go func() {}()
+	if d.utilization.utilization > minPollerUtilization && !d.isWakingPoller.Swap(true) {
+		go d.isWakingPoller.Store(false)
 	}
 }
 

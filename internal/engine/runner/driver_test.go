@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,4 +16,15 @@ func TestQueuedLargeMessageLeavesCapacityForCommands(t *testing.T) {
 	require.True(t, d.ReceiveMessage(2, transport.RequestChannel, make([]byte, command.MaxReplySize), false))
 	require.False(t, d.ReceiveMessage(2, transport.RequestChannel, nil, false), "the queue is full for messages")
 	require.True(t, d.hasCapacityForCommand())
+}
+
+func TestCallsOnABusyProcessorDoNotFillItsRunQueue(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	d := NewDriver(&replica.Options{})
+	d.utilization.utilization = 1
+	initialCount := runtime.NumGoroutine()
+	for range 1000 {
+		d.wakePoller()
+	}
+	require.Less(t, runtime.NumGoroutine(), initialCount+10)
 }

@@ -169,7 +169,10 @@ func (c *connection) yieldProcessor() {
 			defer c.server.memory.addUsage(-size)
 		}
 	}
+	// The others wait outside the runtime's run queue. In it, each would precede the engine by a whole input.
+	c.server.yieldTokens <- struct{}{}
 	runtime.Gosched()
+	<-c.server.yieldTokens
 }
 
 func (c *connection) acquireWorkspace() {
@@ -219,6 +222,7 @@ func (c *connection) consumeInput(size int) {
 		}
 		if len(c.parser.Arguments) > 0 {
 			if c.pipeline.waitForCapacity() {
+				c.yieldProcessor() // All connections may have waited for the same memory.
 				c.receivedAt = time.Time{}
 			}
 			c.executeCommand(c.parser.Arguments)

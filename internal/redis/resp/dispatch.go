@@ -149,6 +149,9 @@ func (c *connection) submitCommand(spec *command.Spec, arguments [][]byte) error
 		return c.submitPerSlot(spec, arguments)
 	}
 	if err == nil {
+		err = c.checkAdmission(request)
+	}
+	if err == nil {
 		c.submitRequests(nil, request)
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -79,6 +80,8 @@ type Options struct {
 	// PrefetchKeys, if not nil, is told of keys that are about to be read. It must not block or retain them. It may
 	// set values[i] to the memory that the read of keys[i] will copy, which the server prefetches but never reads.
 	PrefetchKeys func(slots []topology.Slot, keys, values [][]byte)
+	// CheckAdmission, if not nil, returns the refusal of a write that has waited inputDelay in its socket, or nil. It does not block.
+	CheckAdmission func(request *command.Request, inputDelay time.Duration) error
 	// Logger receives the audit records. It defaults to slog.Default.
 	Logger *slog.Logger
 	// AuditLog defaults to a new one.
@@ -148,6 +151,8 @@ type Server struct {
 	longScripts *semaphore.Weighted // Of those without keys.
 	keySampler  keySampler
 	diskReader  *diskReader
+	// yieldTokens bounds the runnable goroutines of connections that have a backlog of input.
+	yieldTokens chan struct{}
 	// These count the connections that have queued writes, and waiting reads.
 	writerCount, readerCount atomic.Int32
 	// connectionGroup counts the goroutines of connections and listeners. It is incremented under mutex, before shutdown.
@@ -185,6 +190,7 @@ func NewServer(backend Backend, options Options) (*Server, error) {
 		longScripts:  semaphore.NewWeighted(1),
 		diskReader:   newDiskReader(backend, maxDiskReadCount),
 		poller:       poller,
+		yieldTokens:  make(chan struct{}, runtime.GOMAXPROCS(0)),
 		inputMonitor: InputMonitor{AwaitReaders: poller.AwaitDispatch},
 		backend:      backend,
 		options:      options,

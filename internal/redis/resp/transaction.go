@@ -134,6 +134,8 @@ func (c *connection) handleExec([][]byte) error {
 			c.output = append(c.output, reply...)
 		} else if request.IsReadOnly && c.refusesWaitingReads {
 			return protocol.ErrReadMustWait
+		} else if err := c.checkAdmission(request); err != nil {
+			return err
 		} else if len(c.watchSet.watches) > 0 {
 			c.submitRequests(convertRefusalToAbort, request)
 		} else {
