@@ -31,7 +31,7 @@ type flags struct {
 	ProcessorCount int            `name:"gomaxprocs" default:"2" help:"GOMAXPROCS of each node. A machine with one CPU has 1."`
 	Capacity       int            `help:"Writes a second that the cluster carries. The scenario 'flood' prints the accepted rate. A cell measures it by default."`
 	IsMatrix       bool           `name:"matrix" help:"Run the cells of the matrix instead of the scenarios."`
-	Phases         []string       `default:"client,node,voter,voters,overload" enum:"client,node,voter,voters,leader-restart,overload" help:"What a cell stalls or restarts, and whether it ends with an overload."`
+	Phases         []string       `default:"client,node,voter,voters,overload" enum:"client,node,voter,voters,leader-restart,overload" help:"What a cell stalls or restarts, and whether it ends with an overload. The path all-ports does not reconnect after a restart."`
 	Duration       time.Duration  `default:"12s" help:"Length of each disturbance."`
 	IsTraced       bool           `name:"trace" help:"Also print the latencies and the nodes' state in each second."`
 }

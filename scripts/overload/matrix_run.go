@@ -112,14 +112,14 @@ func (r *cellRun) connect(c cell) (err error) {
 	return err
 }
 
-// measureCapacity returns the highest goodput of two seconds.
+// measureCapacity returns the highest goodput of a measuredTime.
 func (r *cellRun) measureCapacity(startRate int) int {
 	ctx, cancel := context.WithCancel(r.ctx)
 	ramp := r.startStream(ctx, "ramp", startRate, r.sendLoad)
 	var capacity float64
 	for shortfallCount := 0; shortfallCount < 3 && r.ctx.Err() == nil; {
 		r.waitUntil(time.Now().Add(time.Second))
-		goodput := ramp.getGoodput(time.Now().Add(-2*time.Second), 2*time.Second)
+		goodput := ramp.getGoodput(time.Now().Add(-measuredTime), measuredTime)
 		if shortfallCount++; goodput > 1.05*capacity {
 			shortfallCount = 0
 			ramp.rate.Store(int64(rampFactor * float64(ramp.rate.Load())))
