@@ -9,6 +9,6 @@
 
 **Fix.** It uses such a holder only if it reaches no voter that has a majority.
 
-**Test.** The scenario `site-of-two-copies-reaches-one-voter` failed before.
+**Test.** The scenario `site-of-two-copies-reaches-one-voter` failed before. On real processes, the same run then had no error.
 
 **Cost.** None is known. The 7 s of the report were not reproduced.

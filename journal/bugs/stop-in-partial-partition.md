@@ -15,5 +15,6 @@ At first the list had every timeout. On starved voters it then changed constantl
 
 **Tests.** `TestLeavingLeaderChoosesVoterThatKeepsMajority` and `TestLeaderHandsOverBeforeNeededVoterStops` failed before. `TestStopInRandomPartialPartition` cuts random links of two voters, and stops one of them.
 Over 500 seeds, its slowest write took 1,687 ms before, and 879 ms after. No seed had an election from 12 to 20 s after the cut, before or after.
+On real processes with the links above and 16 ranges, the slowest write of the stop took 2.20, 2.34 and 1.61 s before, and 1.32, 1.28 and 1.27 s after.
 
 **Cost.** While a voter is silent, each renewal between voters is about five bytes longer. A voter of wire version 9 sends no list, so until it is upgraded, a partial partition can make the others return ranges to it repeatedly.
