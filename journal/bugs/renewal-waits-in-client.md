@@ -19,6 +19,9 @@ And the leader refuses neither for the id-key of `ONCE` nor a stored reply of it
 
 An independent tester showed two more cases with calls that began 6.5 s early, in an outage of the client's network: that session, and a call whose start followed the query of its command's properties (30 of 30 replied 0). The start now precedes that query.
 
+Another showed calls that began up to 5.6 s early, when their node had just restarted, or was 400 ms away. The stated time covers the second case. A restarted node has no clock for the arrival, so a voter substitutes its own, which
+dropped the time for which the node had held the write. The voter now adds that to the wait (the scenario `renewal-held-by-restarted-node-is-refused`, with a mutation).
+
 **Tests.** `TestStartOfACallPrecedesTheQueryOfItsCommand`, `TestWriteThatHasWaitedStatesItsStart`, `TestResendStatesTheStartOfItsCall`, `TestCallAvoidsSessionThatHasRunDuringItsWait`, `TestClientStartPrecedesArrivalOfWrites`, and the scenario `late-attempt-under-once-gets-stored-reply` with a mutation.
 
 **Cost.** At most one more command for each such write. A conditional write of a recently deleted key is refused if it has waited for over 1 s during a change of leader; for the Go client that took 5 s.

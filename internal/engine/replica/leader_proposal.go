@@ -86,7 +86,9 @@ func (r *replica) receiveProposal(p *proposal) {
 		return
 	}
 	if current := r.getCurrentArrival(); p.Arrival.Time == 0 || p.Arrival.Time > current.Time {
-		p.Arrival = current
+		if p.Arrival = current; p.Submission.WaitTime != 0 { // The wait at an origin without a clock now precedes the arrival.
+			p.Submission.WaitTime += p.Age
+		}
 	}
 	e.leadership.proposalBytes += p.getMemorySize()
 	if p.IsResent {

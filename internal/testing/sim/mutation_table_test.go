@@ -222,6 +222,7 @@ var mutations = []mutation{
 	{"r10-recorded-reply-is-refused", "engine/replica/expiry_late_renewal.go", "len(records) > len(request.Keys)\n", "false\n"},
 	{"r10-stored-reply-of-once-is-refused", "engine/replica/expiry_late_renewal.go", "isDeduplicated || request.IsIDKey(index)", "isDeduplicated || index < 0"},
 	{"r10-window-wait-not-reported", "engine/replica/write_sequence.go", "max(op.waitTime, heldTime)", "max(op.waitTime, 0*heldTime)"},
+	{"r10-origin-without-clock-omits-wait", "engine/replica/leader_proposal.go", "WaitTime += p.Age", "WaitTime += 0"},
 	{"r10-forward-omits-wait", "engine/replica/origin_forward.go", "from, forward.Submission.WaitTime", "from, 0"},
 	{"r10-renewal-beyond-reserve-not-refused", "engine/replica/origin_window_renewal.go", "w.refuseQueuedWrite(op)", ""},
 	{"r10-renewal-not-awaited-by-new-leader", "engine/replica/expiry_write.go", "< e.grants.maxHolderRoundTrip+e.timing.GetRenewalInterval()", "< 0"},

@@ -167,6 +167,14 @@ var renewalScenarios = []scenario{
 			s.requireRawReplies([]*string{reply}, protocol.ReplyLateRenewal)
 		}
 	}},
+	{"renewal-held-by-restarted-node-is-refused", 3, 1, useScheduledWrites, func(s *simulation) {
+		s.runUntilLockMargin(renewalMargin + s.maxLatency + 20*time.Millisecond)
+		s.crashNode(s.getNode(4))
+		s.stallMessages(900*time.Millisecond, allNodes, nodeIDs{4}, transport.LeaseChannel)
+		s.startNode(s.getNode(4))
+		s.runFor(20 * time.Millisecond) // It has no time for the arrival yet.
+		s.requireRawReplies([]*string{s.submitLine(4, command.UnpipelinedPriority, "PERSIST lock")}, protocol.ReplyLateRenewal)
+	}},
 	{"renewal-waits-in-socket-of-paused-leader", 3, 2, func(chosen *settings) {
 		useScheduledWrites(chosen)
 		chosen.minLatency, chosen.maxLatency = 10*time.Millisecond, 20*time.Millisecond
