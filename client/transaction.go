@@ -37,9 +37,13 @@ func (c *Client) watchAndRun(ctx context.Context, keys []string, prepare func() 
 	}
 	reservation, isExecuted := new(routing.Reservation), false
 	defer func() { c.writer.ReleaseReservation(reservation, isExecuted) }()
-	if _, err := c.runWrite(ctx, []Command{watch}, singleCommand, reservation, time.Time{}); errors.Is(err, ErrUncertain) { // WATCH changes no key.
-		return nil, errors.Join(newRefusal(errors.New("no reply to WATCH")), ctx.Err())
-	} else if err != nil {
+	_, err = c.runWrite(ctx, []Command{watch}, singleCommand, reservation, time.Time{})
+	if errors.Is(err, routing.ErrNodeDown) { // Another node is up.
+		c.writer.ReleaseReservation(reservation, false)
+		reservation = new(routing.Reservation)
+		_, err = c.runWrite(ctx, []Command{watch}, singleCommand, reservation, time.Time{})
+	}
+	if err != nil {
 		return nil, err
 	}
 	commands, err := prepare()

@@ -85,6 +85,7 @@ func (c *Client) runWrite(ctx context.Context, commands []Command, form writeFor
 	if c.refreshRecordSupport(ctx, call.Slot); ctx.Err() != nil {
 		return Result{}, newRefusal(ctx.Err())
 	}
+	call.HasNoEffect = form == singleCommand && reservation != nil // It is WATCH.
 	call.keyspace, call.IsUrgent = call.Slot.GetKeyspace(), c.isUrgentWrite(commands)
 	if call.chooseDeduplication(); call.lacksRequiredRecord() {
 		return Result{}, errRecordUnavailable

@@ -26,3 +26,5 @@ With round trips of 200 ms and values of 1 MiB, whose client began to read after
 | 500 pairs of `INCR` and `GET` of one small key | 0, in 1 s | 20 to 64, in 13 s |
 
 The size of a reply is unknown when its read is sent, so any such limit also serializes pipelines of small values.
+
+Pausing the link of such reads would not deadlock, since an ordered link belongs to one client. It was rejected by argument: the replies then exceed the node's limit instead, and the write behind them becomes `UNCERTAIN` if the client reads slowly.

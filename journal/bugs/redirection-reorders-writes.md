@@ -46,5 +46,8 @@ Otherwise it sends `TRYAGAIN_PIPELINED`, which no library resends. A client that
 That delays later replies by up to 150 ms, and can refuse a slot's commands about once a second at a busy client that rarely uses moved slots. A client whose batches all start with a write of an unmoved slot is served without a redirection.
 `TestQueuedRedirectionIsRefusedWithoutEvidenceOfOldMap` shows it. node-redis with forced reloads reordered none of 18,000 keys, before or after the fix (one run each).
 
+A client that reloaded an outdated map after its `MOVED`, and stayed busy, had that slot refused indefinitely if it used no other moved slot: each refusal renewed the redirection, and none reloads a map (found by reading).
+After 5 s it now gets another confirmed `MOVED` (`TestBusySlotIsRedirectedAgainAfterItsRefusals`). Letting the redirection lapse instead could reorder a long pipeline.
+
 That change left two tests weaker. One replaced the node's timer, so nothing checked that the node starts it in time for a confirmation, or its 150 ms. The tests now receive each timer that the node starts, and fire it themselves.
 `TestNoRedirectionWaitsBehindWrite` covered only the first 50 ms, and now covers every age of the load and the map. It fails if an unconfirmed reply is `MOVED`.

@@ -51,12 +51,11 @@ func (c *connection) redirectCommand(spec *command.Spec, arguments [][]byte) (is
 		c.confirmRedirection(arguments[spec.FirstKey])
 	}
 	if len(c.routing.redirectedAt) > 0 {
-		if err := c.repeatRedirection(spec, arguments); err != nil {
-			return false, err
+		if isReplyQueued, err := c.repeatRedirection(spec, arguments); isReplyQueued || err != nil {
+			return isReplyQueued, err
 		}
 	}
-	// Checking only the first command of each batch keeps the cost out of pipelined reads.
-	if len(c.output) > 0 || c.transaction != nil || len(c.watchSet.watches) > 0 || spec.Flags&command.FlagTransaction != 0 {
+	if !c.mayStartRedirection(spec) {
 		return false, nil
 	}
 	slot, slotMap := topology.HashSlot(arguments[spec.FirstKey]), c.server.backend.GetSlotMap()
@@ -72,10 +71,8 @@ func (c *connection) redirectCommand(spec *command.Spec, arguments [][]byte) (is
 		!c.isBusyRedirectionDue(arguments[spec.FirstKey], now) {
 		return false, nil
 	}
-	for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
-		if topology.HashSlot(arguments[index]) != slot {
-			return false, nil
-		}
+	if !isInSlot(spec, arguments, slot) {
+		return false, nil
 	}
 	if c.routing.lastSlotAddedAt = now; c.routing.redirectedAt == nil {
 		c.routing.redirectedAt = make(map[topology.Slot]time.Time)
@@ -85,6 +82,20 @@ func (c *connection) redirectCommand(spec *command.Spec, arguments [][]byte) (is
 		return true, nil
 	}
 	return false, err
+}
+
+// mayStartRedirection holds only for the first command of each batch, which keeps the cost out of pipelined reads.
+func (c *connection) mayStartRedirection(spec *command.Spec) bool {
+	return len(c.output) == 0 && c.transaction == nil && len(c.watchSet.watches) == 0 && spec.Flags&command.FlagTransaction == 0
+}
+
+func isInSlot(spec *command.Spec, arguments [][]byte, slot topology.Slot) bool {
+	for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
+		if topology.HashSlot(arguments[index]) != slot {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *connection) hasSlotMoved(slot topology.Slot, slotMap *SlotMap) bool {
@@ -129,7 +140,9 @@ func (c *connection) getUnsentReplyAge() (age time.Duration, isKnown bool) {
 	return time.Since(p.head.receivedAt), true
 }
 
-func (c *connection) repeatRedirection(spec *command.Spec, arguments [][]byte) error {
+// repeatRedirection refuses a command whose MOVED would be unsafe. A refusal makes no client reload its map, so one that has loaded
+// an outdated map gets a queuedRedirection after redirectPeriod.
+func (c *connection) repeatRedirection(spec *command.Spec, arguments [][]byte) (isReplyQueued bool, _ error) {
 	now := c.server.getTime()
 	if age, isKnown := c.getUnsentReplyAge(); isKnown {
 		maps.DeleteFunc(c.routing.redirectedAt, func(_ topology.Slot, queuedAt time.Time) bool { return now.Sub(queuedAt) > redirectPeriod+age })
@@ -137,14 +150,22 @@ func (c *connection) repeatRedirection(spec *command.Spec, arguments [][]byte) e
 	for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
 		slot := topology.HashSlot(arguments[index])
 		if _, isRedirected := c.routing.redirectedAt[slot]; isRedirected {
-			err := c.redirectSlot(slot, c.server.backend.GetSlotMap(), now)
-			if c.routing.queued != nil || c.pipeline.isRedirectionUnsafe(spec.Flags&command.FlagWrite != 0) {
-				err = newMovedSlotRefusal(slot)
+			slotMap := c.server.backend.GetSlotMap()
+			err := c.redirectSlot(slot, slotMap, now)
+			switch {
+			case c.routing.queued == nil && !c.pipeline.isRedirectionUnsafe(spec.Flags&command.FlagWrite != 0):
+				return false, err
+			case c.routing.queued == nil && now.Sub(c.routing.lastSlotAddedAt) > redirectPeriod && c.mayStartRedirection(spec) &&
+				c.hasSlotMoved(slot, slotMap) && isInSlot(spec, arguments, slot) && c.isBusyRedirectionDue(arguments[index], now):
+				c.routing.lastSlotAddedAt = now
+				c.enqueueRedirection(slot, slotMap, err)
+				return true, nil
+			default:
+				return false, newMovedSlotRefusal(slot)
 			}
-			return err
 		}
 	}
-	return nil
+	return false, nil
 }
 
 // isRedirectionUnsafe reports whether a repeated MOVED could reorder writes. The client reloads its map at the first

@@ -120,6 +120,28 @@ func TestRepeatedRedirectionDoesNotWaitBehindWrite(t *testing.T) {
 	client.runScript("SET foo 2 => -MOVED...")
 }
 
+// The client has reloaded an outdated map, and no refusal makes it reload again.
+func TestBusySlotIsRedirectedAgainAfterItsRefusals(t *testing.T) {
+	site := startSite(t, Options{})
+	site.stoppedTime.Store(new(time.Now()))
+	site.claimRanges(nodeIDs{2})
+	site.holdRequests()
+	waitForTimer, client := site.holdTimers(t), site.dialClusterPort(t, 0)
+	client.sendCommands("SET foo 1", "SET slow 1")
+	client.expectReplies("-MOVED...")
+	slow := site.takeRequests(t, 1)
+	for index := range uint64(2) {
+		site.advanceClock(redirectPeriod * 3 / 4)
+		client.sendCommands("SET foo 2", "GET other")
+		waitUntil(t, func() bool { return site.servers[0].GetLocalReadCount() == index+1 })
+	}
+	site.completeRequests(slow...)
+	client.expectReplies("+OK", "-TRYAGAIN_PIPELINED...", "nil")
+	waitForTimer()
+	client.sendCommands("GET foo")
+	client.expectReplies("-MOVED 12182...", "nil")
+}
+
 // queueRedirection leaves the reply to a write of card behind three unfinished writes, and returns their completion.
 func queueRedirection(t *testing.T) (site *testSite, client *testClient, completeWrites func()) {
 	site = startSite(t, Options{})

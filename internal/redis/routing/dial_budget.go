@@ -50,7 +50,7 @@ func (n *Node) CancelWhenDown(parent context.Context, delay time.Duration) (cont
 		for ctx.Err() == nil && !n.IsDown() {
 			time.Sleep(linkCheckInterval)
 		}
-		cancel(errNodeDown)
+		cancel(ErrNodeDown)
 	})
 	return ctx, func() {
 		timer.Stop()

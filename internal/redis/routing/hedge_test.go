@@ -83,7 +83,7 @@ func TestReadsAvoidSlowCopyExceptForSamples(t *testing.T) {
 	require.Equal(t, 1, countFirstCopyReads(time.Second, time.Millisecond))
 	require.Equal(t, readsPerLatencySample, countFirstCopyReads(time.Second, time.Second/2), "both are slow")
 	require.Equal(t, readsPerLatencySample, countFirstCopyReads(minSlowLatency, time.Microsecond), "both are fast")
-	copies[1].SetFailure(errNodeDown)
+	copies[1].SetFailure(ErrNodeDown)
 	require.Equal(t, readsPerLatencySample, countFirstCopyReads(time.Second, time.Millisecond), "the fast copy is down")
 }
 

@@ -86,7 +86,7 @@ func (r *Router) startProbeIfDue(n *Node, now instant) {
 
 // probeNode keeps waiting after probeTimeout, so that a paused node is used again as soon as it resumes.
 func (r *Router) probeNode(n *Node) {
-	timeout := time.AfterFunc(r.options.ProbeTimeout+2*n.site.getRoundTrip(), func() { n.SetFailure(errNodeDown) })
+	timeout := time.AfterFunc(r.options.ProbeTimeout+2*n.site.getRoundTrip(), func() { n.SetFailure(ErrNodeDown) })
 	routes, roundTrip, err := n.probe.queryRoutes(r, n)
 	timeout.Stop()
 	if err == nil {

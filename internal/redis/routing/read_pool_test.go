@@ -56,7 +56,7 @@ func TestReadAvoidsCopyWithExhaustedPool(t *testing.T) {
 	pool.idleLinks = []*readLink{{}}
 	requireTarget(copies[0], "the first pool has an idle link")
 	pool.idleLinks = nil
-	copies[1].SetFailure(errNodeDown)
+	copies[1].SetFailure(ErrNodeDown)
 	requireTarget(copies[0], "the other copy is down")
 	copies[1].SetFailure(nil)
 	exhaustPool(copies[1])

@@ -88,7 +88,7 @@ func TestNodeOrder(t *testing.T) {
 	primary := router.selectNode(0, nil)
 	primary.lateSince.Store(1)
 	requireOrder("a-1", "a-0", "b-0", "a-2")
-	primary.SetFailure(errNodeDown)
+	primary.SetFailure(ErrNodeDown)
 	requireOrder("a-1", "b-0", "a-2", "a-0")
 }
 

@@ -66,6 +66,8 @@ type Write struct {
 	RenewalStart time.Time
 	// IsUrgent gives the write a link that carries no ordinary ones, and exempts it from the retry budget.
 	IsUrgent bool
+	// HasNoEffect is for a command that changes only the state of its connection. It leaves a node that is down, and is never uncertain.
+	HasNoEffect bool
 	// Reservation, if not nil, carries the only attempt.
 	Reservation *Reservation
 
@@ -162,7 +164,7 @@ func (w *Writer) setTimer(write *Write, delay time.Duration) {
 func (write *Write) abandonAttempt(cause error) {
 	a := write.attempt
 	write.attempt, write.lastFailure = nil, selectFailure(write.lastFailure, cause)
-	if a.sentAt != 0 {
+	if a.sentAt != 0 && !write.HasNoEffect {
 		write.lastFailure = cause // It explains the uncertainty.
 		write.mayHaveRun, write.abandonedUntil = true, max(write.abandonedUntil, a.deadline)
 	}

@@ -25,7 +25,8 @@ const (
 	writeLinkIdleTimeout = maxDeadlineSampleAge
 )
 
-var errNodeDown = errors.New("the node fails its health check")
+// ErrNodeDown is the cause of a request that has left its node.
+var ErrNodeDown = errors.New("the node fails its health check")
 
 // writeLinkKey separates the keyspaces, because a link's replies keep their order, and a regional write is much faster than a global one.
 type writeLinkKey struct {
@@ -174,9 +175,10 @@ func (w *Writer) checkLink(l *writeLink, now instant) {
 		// Only the attempts that cost nothing to abandon leave. The node may still answer the others.
 		for _, a := range slices.Concat(l.inFlight, l.sorted, l.queue) {
 			write := a.write
-			if a.isAwaited() && (a.sentAt == 0 || a.ResendRule.isDeduplicated()) && write.stopCause == nil && write.Reservation == nil &&
+			mayLeave := write.HasNoEffect || write.Reservation == nil && (a.sentAt == 0 || a.ResendRule.isDeduplicated())
+			if a.isAwaited() && mayLeave && write.stopCause == nil &&
 				l.node.isDownFor(write.Slot) && !w.router.selectNode(write.Slot, nil).isDownFor(write.Slot) {
-				write.abandonAttempt(l.node.describeFailure(errNodeDown))
+				write.abandonAttempt(l.node.describeFailure(ErrNodeDown))
 				write.triedNodes = write.triedNodes[:0]
 				w.advanceWrite(write, now)
 			}
