@@ -34,8 +34,9 @@ func (c *Client) RunPipeline(ctx context.Context, commands ...Command) ([]Result
 func (c *Client) runPipeline(ctx context.Context, startedAt time.Time, commands []Command) ([]Result, error) {
 	p := &pipeline{client: c, commands: slices.Clone(commands), results: make([]Result, len(commands)), indexesBySlot: make(map[routing.Slot][]int)}
 	for index := range commands {
-		p.commands[index], p.results[index].Err = c.resolveCommand(ctx, commands[index])
+		p.commands[index], p.results[index].Err = c.resolveKeys(ctx, commands[index])
 	}
+	p.assignKeyspaces()
 	expiry, stopWatch := c.watchExpiries(ctx, startedAt, p.commands)
 	defer stopWatch()
 	p.expiry = expiry
@@ -55,11 +56,40 @@ func (c *Client) runPipeline(ctx context.Context, startedAt time.Time, commands 
 }
 
 type pipeline struct {
-	client        *Client
-	commands      []Command
-	results       []Result
-	expiry        pipelineExpiry
-	indexesBySlot map[routing.Slot][]int // Of the queued commands.
+	client          *Client
+	commands        []Command
+	results         []Result
+	expiry          pipelineExpiry
+	keyspaceVersion routing.KeyspaceVersion // That of commands.
+	indexesBySlot   map[routing.Slot][]int  // Of the queued commands.
+}
+
+// assignKeyspaces locates all commands under one version, so that those of a key share their slot, and so their order.
+func (p *pipeline) assignKeyspaces() {
+	for isCurrent := false; !isCurrent; isCurrent = p.keyspaceVersion == p.client.router.GetKeyspaceVersion() {
+		p.keyspaceVersion = p.client.router.GetKeyspaceVersion()
+		for index, command := range p.commands {
+			if p.results[index].Err == nil {
+				p.commands[index], p.results[index].Err = p.client.assignKeyspace(command)
+			}
+		}
+	}
+}
+
+// relocateBatch returns the prefix of batch that is in one keyspace now, or its first command and that command's refusal.
+func (p *pipeline) relocateBatch(batch []Command) ([]Command, error) {
+	if p.keyspaceVersion == p.client.router.GetKeyspaceVersion() {
+		return batch, nil
+	}
+	for index := range batch {
+		var err error
+		if batch[index], err = p.client.assignKeyspace(batch[index]); err != nil && index == 0 {
+			return batch[:1], err
+		} else if err != nil || batch[index].keyspace != batch[0].keyspace {
+			return batch[:index], nil
+		}
+	}
+	return batch, nil
 }
 
 // runQueuedSlots combines the slots without a write that have the same holders.
@@ -86,11 +116,14 @@ func (p *pipeline) runQueuedSlots(ctx context.Context) {
 
 func (p *pipeline) runInOrder(ctx context.Context, indexes []int) {
 	for maxLength, hasRecords := len(indexes), true; len(indexes) > 0; {
-		batch := p.selectBatch(indexes[:min(len(indexes), maxLength)])
+		batch, err := p.relocateBatch(p.selectBatch(indexes[:min(len(indexes), maxLength)]))
 		if !hasRecords {
 			batch = batch[:findRepeatedWrite(batch)]
 		}
-		results, err := p.client.runBatch(ctx, batch, p.expiry.startBatch(batch, indexes[:len(batch)]))
+		var results []Result
+		if err == nil {
+			results, err = p.client.runBatch(ctx, batch, p.expiry.startBatch(batch, indexes[:len(batch)]))
+		}
 		if errors.Is(err, errRecordUnavailable) {
 			hasRecords = false
 			continue

@@ -19,6 +19,7 @@ import (
 // fakeNode collects the commands of each attempt, and passes them to a test.
 type fakeNode struct {
 	*routingtest.Node
+	cluster  *routingtest.Cluster
 	client   *Client
 	attempts chan string
 	// lastStart is the CLIENT START of the last write.
@@ -43,7 +44,7 @@ func startFakeNode(t *testing.T, options Options, isEarlierRelease bool, getRepl
 		n.attempts <- attempt
 		return getReply(int(attemptCount.Add(1)), attempt)
 	}, "a-0")
-	n.Node = cluster.Nodes["a-0"]
+	n.Node, n.cluster = cluster.Nodes["a-0"], cluster
 	n.IsEarlierRelease.Store(isEarlierRelease)
 	options.Addresses = []string{n.GetAddress()}
 	var err error
@@ -214,6 +215,28 @@ func TestWatchedTransactionIsNotDeduplicated(t *testing.T) {
 	require.Equal(t, []string{"WATCH k\n", "MULTI\nINCRBY k 1\nEXEC\n"}, []string{<-n.attempts, <-n.attempts})
 }
 
+func TestWatchLeavesAPausedNode(t *testing.T) {
+	var isFirstWatch atomic.Bool
+	isFirstWatch.Store(true)
+	cluster := routingtest.StartCluster(t, func(request routingtest.Request) string {
+		switch {
+		case request.Arguments[0] == "WATCH" && isFirstWatch.Swap(false):
+			request.Node.Pause.Lock()
+			t.Cleanup(request.Node.Pause.Unlock)
+			return routingtest.OmitReply
+		case request.Arguments[0] == "EXEC":
+			return "*1\r\n:1\r\n"
+		default:
+			return "+OK\r\n"
+		}
+	}, "a-0", "a-1")
+	c, err := Connect(t.Context(), Options{Addresses: []string{cluster.Nodes["a-0"].GetAddress()}})
+	require.NoError(t, err)
+	defer c.Close()
+	_, err = c.RunWatchedTransaction(t.Context(), []string{"k"}, func() ([]Command, error) { return []Command{NewIncrement("k", 1)}, nil })
+	require.NoError(t, err)
+}
+
 func TestOnlyAPipelineWaivesAtomicity(t *testing.T) {
 	for _, form := range []writeForm{singleCommand, atomicCommands, pipelinedCommands} {
 		call := &writeCall{commands: []Command{NewDelete("a")}, form: form, session: newSession().startCall()}
@@ -277,4 +300,42 @@ func TestUnsentCallTakesNoSession(t *testing.T) {
 	_, err := n.client.Increment(t.Context(), "k", 1)
 	require.ErrorIs(t, err, ErrClosed)
 	require.Empty(t, n.client.sessions.idleByGroup)
+}
+
+func TestPipelineKeepsTheOrderOfAKeyWhileItLearnsOfItsKeyspace(t *testing.T) {
+	var n *fakeNode
+	n = startFakeNode(t, Options{}, false, func(_ int, attempt string) string {
+		if !strings.HasPrefix(attempt, "COMMAND") {
+			return "*2\r\n+OK\r\n:1\r\n"
+		}
+		n.learnKeyspace()
+		return "*1\r\n*6\r\n+persist\r\n:2\r\n*1\r\n+write\r\n:1\r\n:1\r\n:1\r\n"
+	})
+	_, err := n.client.RunPipeline(t.Context(), NewSet("eu:k", []byte("1"), 0), NewCommand("PERSIST", "eu:k"))
+	require.NoError(t, err)
+	attempt := <-n.attempts
+	for strings.HasPrefix(attempt, "COMMAND") || strings.HasPrefix(attempt, "PTTL") {
+		attempt = <-n.attempts
+	}
+	require.Contains(t, attempt, " 1 PIPELINE\nSET eu:k 1\nPERSIST eu:k\n")
+}
+
+func TestLaterBatchOfAPipelineUsesANewKeyspace(t *testing.T) {
+	var n *fakeNode
+	n = startFakeNode(t, Options{}, false, func(int, string) string {
+		n.learnKeyspace()
+		return "+OK\r\n"
+	})
+	_, err := n.client.RunPipeline(t.Context(), NewSet("{k}", make([]byte, maxBatchSize), 0), NewSet("eu:{k}", nil, 0), NewSet("{k}", nil, 0))
+	require.NoError(t, err)
+	<-n.attempts
+	require.Equal(t, "SET eu:{k} \n", <-n.attempts)
+	require.Equal(t, "SET {k} \n", <-n.attempts)
+}
+
+// learnKeyspace returns once the client knows of the keyspace "eu".
+func (n *fakeNode) learnKeyspace() {
+	for n.cluster.SetKeyspace(1, "a"); n.client.router.GetKeyspaceVersion() == 0; {
+		time.Sleep(time.Millisecond)
+	}
 }
