@@ -5,7 +5,7 @@
 **Cause.** The Go client sent attempts whose replies could not arrive before the call's deadline. A node that stops reading refuses nothing, so the writes queued on the links, and left them in order with almost no time left.
 The rule that withheld late attempts covered only the writes that waited for a token, and used the last delay, which one quick refusal reset.
 
-**Fix.** A link does not send a write whose remaining time is below twice the age of the link's oldest unanswered attempt, since replies keep their order. That counts as a refusal, so the write can still be repeated.
+**Fix.** While a link's oldest unanswered attempt is over 1.5 s old, the link sends no write whose remaining time is below that age, since replies keep their order. The write's own wait is added, up to the same amount. That counts as a refusal, so the write can still be repeated.
 And no retry starts in the second half of its timeout if the remaining time is below twice the recent maximum delay of retries.
 
 Three voters on one CPU, at three times their capacity for 20 s (one run each, on a shared machine):
@@ -15,6 +15,8 @@ Three voters on one CPU, at three times their capacity for 20 s (one run each, o
 | `SET`s of 2 KiB | 130,790 of 298,859 failures | 0 of 320,645 | 5,187 | 11,265 | 90% | 92% |
 | `SET`s of 256 KiB | 2,660 of 7,172 | 0 of 6,791 | 64 | 56 | 87% | 98% |
 
-**Tests.** `TestWritesThatANodeOnlyRefusesAreNotUncertain` and `TestWriteIsNotSentBehindAReplyThatOutlastsItsDeadline`.
+**A regression.** At first the limit was twice that age, however short. An independent tester showed that a healthy cluster with a latency of 485 ms then failed 35% of the writes with a timeout of 800 ms.
 
-**Cost.** While every link to a node awaits a slow reply, a write with a short timeout is refused, where it might have run and been answered in time. Urgent writes, bulk writes and watched transactions are exempt, and so is a write that is already uncertain.
+**Tests.** `TestOrdinaryLatencyWithholdsNoWrite`, `TestWritesThatANodeOnlyRefusesAreNotUncertain` and `TestWriteIsNotSentBehindAReplyThatOutlastsItsDeadline`.
+
+**Cost.** While every link to a node has awaited a reply for over 1.5 s, a write with a shorter timeout is refused, where it might have run and been answered in time. Urgent writes, bulk writes and watched transactions are exempt, and so is a write that is already uncertain.

@@ -220,9 +220,21 @@ func TestWriteIsNotSentBehindAReplyThatOutlastsItsDeadline(t *testing.T) {
 		startWrite(writer, ResendNever, Write{})
 		<-received
 	}
-	const timeout = 100 * time.Millisecond
-	time.Sleep(timeout)
-	require.ErrorIs(t, <-startWrite(writer, ResendNever, Write{Deadline: time.Now().Add(timeout)}).done, ErrRefused)
-	startWrite(writer, ResendNever, Write{Deadline: time.Now().Add(time.Hour)})
+	ageAttempts := func(age time.Duration) {
+		writer.mutex.Lock()
+		defer writer.releaseMutex()
+		for write := range writer.writes {
+			write.attempt.sentAt = readClock() - age
+		}
+	}
+	ageAttempts(time.Minute)
+	require.ErrorIs(t, <-startWrite(writer, ResendNever, Write{Deadline: time.Now().Add(100 * time.Millisecond)}).done, ErrRefused)
+	startWrite(writer, ResendNever, Write{Deadline: time.Now().Add(90 * time.Second)})
 	<-received
+}
+
+func TestOrdinaryLatencyWithholdsNoWrite(t *testing.T) {
+	const now = time.Hour
+	l := &writeLink{inFlight: []*writeAttempt{{sentAt: now - time.Second}}}
+	require.True(t, l.permitBeforeDeadline(&Write{startedAt: now, Deadline: clockOrigin.Add(now + time.Second/2)}, now))
 }

@@ -102,7 +102,11 @@ var errLateReply = protocol.Error("TRYAGAIN the client has not sent the write, b
 // permitBeforeDeadline reports whether the awaited attempt of write may be sent on l. Otherwise it counts as refused: its
 // reply would follow those that l awaits, and an attempt that is unanswered at the deadline makes the write uncertain.
 func (l *writeLink) permitBeforeDeadline(write *Write, now instant) bool {
-	if len(l.inFlight) == 0 || !write.hasRetryBudget() || write.mayHaveRun || write.getDeadline()-now > 2*(now-l.inFlight[0].sentAt) {
+	if len(l.inFlight) == 0 || !write.hasRetryBudget() || write.mayHaveRun {
+		return true
+	}
+	// A shorter delay may be the latency of another range. A write that has itself queued needs a margin for a growing delay.
+	if delay := now - l.inFlight[0].sentAt; delay <= maxAttemptDelay || write.getDeadline()-now > delay+min(delay, now-write.startedAt) {
 		return true
 	}
 	write.abandonAttempt(errLateReply)
