@@ -32,7 +32,7 @@ The simulator ran `world40` with 11 slow sites while the load tripled (`TestSlow
 Then feed messages pass them, and the acknowledgements stop abruptly. For about 6 s from such a fault, the write p50 is up to 17% higher.
 
 **Cost.** A read at an excluded node gets a second and a round trip, instead of 3.8 s. With a simulated link of two thirds of the load and an unbounded queue,
-and only keys that are being written, the failed reads of clients that stayed rose from 14% to 81%. The Go client leaves such a node.
+and only keys that are being written, the failed reads of clients that stayed rose from 14% to 81%. The Go client leaves such a node. That limit was [removed](bugs/excluded-node-refuses-reads.md) later.
 
 ## Real processes
 

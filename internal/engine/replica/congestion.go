@@ -140,7 +140,7 @@ func (e *Engine) summarizeLoad() (load loadSummary) {
 		if s.demand > 0 {
 			load.demands = append(load.demands, s.demand)
 		}
-		if len(s.feed.heldReplicas) > 0 && s.subscriptionCount > 0 {
+		if len(s.feed.heldReplicas) > 0 && s.subscriptionCount > 0 && !s.exclusion.IsExcluded() {
 			load.backlogCount++
 		}
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/base/cpucache"
@@ -40,18 +41,28 @@ type feedSender struct {
 func getFeedCost(sent *rangelog.Entry) uint64 { return uint64(len(sent.Data)) + 64 }
 
 // hasWindowCapacity reports whether a feed or snapshot window permits more bytes. The windows of one kind share an eighth of the memory.
-func (e *Engine) hasWindowCapacity(window *policy.FlowWindow) bool {
-	share := e.options.MemoryBytes / 8 / int64(max(e.grants.followerCount, 4))
-	return window.HasCapacity(uint64(min(share, maxFlowWindow)))
+// The backlog of an excluded holder stays here. On its link or in its engine, the replies to the commands that it forwards would wait behind it.
+func (e *Engine) hasWindowCapacity(s *voterStream, window *policy.FlowWindow) bool {
+	maxSize := uint64(min(e.options.MemoryBytes/8/int64(max(e.grants.followerCount, 4)), maxFlowWindow))
+	// The estimate of a round trip follows a rise only after seconds, so the window of a distant holder would collapse.
+	if s.exclusion.IsExcluded() && s.exclusion.Cause != policy.LongRoundTrip {
+		maxSize = min(maxSize, window.GetSizeForDelay(e.getConfirmationDelay(s)+s.load.steal.StallDuration+e.timing.GetSilenceTimeout()))
+	}
+	return window.HasCapacity(maxSize)
 }
 
 func (e *Engine) hasFeedCapacity(s *voterStream) bool {
-	return s.feed.window.SentBytes < s.feed.offsetLimit && e.hasWindowCapacity(&s.feed.window)
+	return s.feed.window.SentBytes < s.feed.offsetLimit && e.hasWindowCapacity(s, &s.feed.window)
 }
 
-// confirmBytes reports whether total exceeds the confirmed byte offset. A confirmation waits for the holder's next renewal.
+// confirmBytes reports whether total exceeds the confirmed byte offset.
 func (e *Engine) confirmBytes(s *voterStream, window *policy.FlowWindow, total uint64) bool {
-	return window.ConfirmBytes(e.clock.now, total, s.roundTrip+e.timing.GetRenewalInterval())
+	return window.ConfirmBytes(e.clock.now, total, e.getConfirmationDelay(s))
+}
+
+// getConfirmationDelay includes the wait for the holder's next renewal.
+func (e *Engine) getConfirmationDelay(s *voterStream) time.Duration {
+	return s.roundTrip + e.timing.GetRenewalInterval()
 }
 
 // getFeedOutbox returns the buffer of the next feed message to a holder, after its header.

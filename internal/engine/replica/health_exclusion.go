@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/engine/policy"
-	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
 // A holder reports whether it keeps up. The voters compare the reports of all sites, exclude the slow holders, and tell
@@ -21,31 +20,21 @@ type exclusionState struct {
 	// isExcluded is a copy of cause != NotSlow for other goroutines.
 	isExcluded atomic.Bool
 	limiter    policy.ExclusionLimiter
+	// isYieldingToReads stops the confirmations that reopen the voters' feed and snapshot windows.
+	isYieldingToReads bool
 }
-
-// excludedReadTimeout, beyond a round trip, ends a read whose reply queues behind the feed of an excluded node.
-const excludedReadTimeout = time.Second
-
-var replyExcluded = command.EncodeTryAgain("this node is excluded, and lacks a recent write of the key; use another node")
 
 // IsExcluded reports whether the voters exclude any shard of this node, so that its clients should use another.
 func (s EngineSet) IsExcluded() bool { return slices.ContainsFunc(s, (*Engine).isExcluded) }
 
 func (e *Engine) isExcluded() bool { return e.exclusion.isExcluded.Load() }
 
-func (e *Engine) getClientTimeout(request *command.Request) time.Duration {
-	if request.IsReadOnly && e.isExcluded() && e.exclusion.cause != policy.LongRoundTrip {
-		return min(excludedReadTimeout+e.leases.maxRoundTrip, clientTimeout)
-	}
-	return clientTimeout
-}
-
 // getSlowFeedLag returns the lag that no retransmission explains.
 func (e *Engine) getSlowFeedLag() time.Duration { return 4 * e.timing.GetRenewalInterval() }
 
 // isExcludedAndBehind reports whether commands must not wait for the range's feed, whose lag may grow without bound.
 func (r *replica) isExcludedAndBehind() bool {
-	return r.engine.isExcluded() && r.voter == nil && r.getFeedLag() > r.engine.getSlowFeedLag()
+	return r.engine.isExcluded() && r.voter == nil && max(r.getFeedLag(), r.engine.healthMonitor.copyLag) > r.engine.getSlowFeedLag()
 }
 
 // isAnswering reports whether p has replied within a lease period, however late.
@@ -154,6 +143,15 @@ func (e *Engine) updateOwnExclusion(interval time.Duration) {
 	case wasExcluded && !isExcluded:
 		e.logger.Info("this node is no longer excluded")
 	}
+	e.exclusion.isYieldingToReads = e.shouldYieldToReads()
+}
+
+// shouldYieldToReads reports whether the replies to the forwarded reads of an excluded node lack the bandwidth or the CPU time
+// that its feed takes. The first quarter of each period is the feed's, so that no load of reads keeps the node behind for ever.
+func (e *Engine) shouldYieldToReads() bool {
+	return e.isExcluded() && time.Duration(e.clock.now)%e.timing.Period >= e.timing.Period/4 && slices.ContainsFunc(e.origin.forwardList, func(op *operation) bool {
+		return op.forwardedTo != nil && !op.needsEntry && e.clock.now.Sub(op.forwardedAt) > op.forwardedTo.roundTrip.GetEstimate()+2*e.timing.GetSilenceTimeout()
+	})
 }
 
 // getSlowness combines the holder's reports. Each pause delays the writes in progress, so frequent ones need no lag to count.

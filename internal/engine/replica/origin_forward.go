@@ -93,7 +93,7 @@ func (op *operation) forward(target *peer) {
 		return
 	}
 	e.origin.lastSequence++
-	op.sequence, op.forwardedTo = e.origin.lastSequence, target
+	op.sequence, op.forwardedTo, op.forwardedAt = e.origin.lastSequence, target, e.clock.now
 	op.triedPeers = append(op.triedPeers, target)
 	if len(op.triedPeers) == 1 {
 		e.origin.forwardList = append(e.origin.forwardList, op)
@@ -121,6 +121,13 @@ func (op *operation) endForward() {
 	op.endRemoteQueueing()
 	for r := op.replica; len(r.forwardedWrites) > 0 && r.forwardedWrites[0].forwardedTo == nil; {
 		r.forwardedWrites[0], r.forwardedWrites = nil, r.forwardedWrites[1:]
+	}
+}
+
+// abandonReadForward ignores the reply to a forwarded read that is a waiter too.
+func (op *operation) abandonReadForward() {
+	if op.forwardedTo != nil && !op.needsEntry {
+		op.endForward()
 	}
 }
 

@@ -88,6 +88,7 @@ type operation struct {
 	path             *peer // The last node that it was sent to, or this one for a proposal.
 	isPinned         bool  // path was pinned when the operation entered it.
 	forwardedTo      *peer
+	forwardedAt      clock.Instant
 	streamToken      uint64             // Of the lease stream to forwardedTo, when the operation was sent.
 	targetProcess    rangelog.ProcessID // Of forwardedTo at that time.
 	isInterrupted    bool               // A request connection with forwardedTo was replaced since then.
@@ -137,7 +138,7 @@ func (e *Engine) SubmitQueued(request *command.Request, queueDelay time.Duration
 		return
 	}
 	e.readClock()
-	op := e.newOperation(request, message.FromClient, min(clientTimeout-queueDelay, e.getClientTimeout(request)), func(reply []byte, result message.Outcome) {
+	op := e.newOperation(request, message.FromClient, clientTimeout-queueDelay, func(reply []byte, result message.Outcome) {
 		e.countOutcome(request.IsReadOnly, result)
 		done(reply, result <= message.AnsweredInSite)
 	})

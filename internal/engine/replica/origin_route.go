@@ -19,6 +19,7 @@ func (op *operation) route() {
 
 func (op *operation) routeRead() {
 	r := op.replica
+	r.waiters.removeOperation(op) // A forwarded read may be one.
 	op.lacksLease = !op.canUseLease()
 	switch {
 	case op.hop == message.FromClient && op.exceedsClusterVersion():

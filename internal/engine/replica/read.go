@@ -21,7 +21,7 @@ func (op *operation) canUseLease() bool {
 }
 
 // startRead makes a read that has a lease wait for the entries that rule R4 names. It reports false, and does
-// nothing, if another holder would answer sooner because this log is behind.
+// nothing, if the copy is not readable.
 func (r *replica) startRead(op *operation) bool {
 	e, v := r.engine, r.view.Load()
 	if r.isChanged {
@@ -36,17 +36,36 @@ func (r *replica) startRead(op *operation) bool {
 		r.loadRead(op)
 		return true
 	}
-	if op.hop != message.FromRemoteSite && r.getFeedLag() > e.leases.maxRoundTrip+e.timing.GetSilenceTimeout() {
-		if op.chooseForwardTarget() != nil {
+	if r.addWaiter(op); op.hop != message.FromRemoteSite && r.isFeedLate() {
+		op.tryForward()
+	}
+	return true
+}
+
+// isFeedLate reports whether another holder may answer a read sooner than this log gets its target. Such a read is forwarded
+// and remains a waiter, so it has the earlier of the two answers.
+func (r *replica) isFeedLate() bool {
+	return r.getFeedLag() > r.engine.leases.maxRoundTrip+r.engine.timing.GetSilenceTimeout()
+}
+
+// forwardWaitingReads forwards the reads that had no target, or began to wait before the feed was late. It skips those in the second
+// half of their timeout, which would otherwise use up optionalForwardsPerTick just before they fail.
+func (r *replica) forwardWaitingReads() {
+	hasTarget := true
+	tryForward := func(op *operation) bool {
+		if !hasTarget || op.done == nil || op.hop == message.FromRemoteSite || op.deadline.Sub(r.engine.clock.now) < clientTimeout/2 {
 			return false
 		}
-		if r.isExcludedAndBehind() {
-			op.finish(slices.Clone(replyExcluded), message.Refused)
-			return true
+		isForwarded := op.tryForward()
+		hasTarget = isForwarded || len(op.triedPeers) > 0
+		return isForwarded
+	}
+	r.unconfirmed = slices.DeleteFunc(r.unconfirmed, tryForward)
+	for index := 0; index < len(r.waiters) && hasTarget; index++ {
+		if op := r.waiters[index]; !op.needsEntry && op.forwardedTo == nil && r.state.Log.GetLast().IsBefore(op.target) {
+			tryForward(op)
 		}
 	}
-	r.addWaiter(op)
-	return true
 }
 
 func (r *replica) findBlocker(op *operation) storage.Position {
@@ -70,10 +89,11 @@ func (r *replica) notifyWaiters() {
 		r.waiters.removeOperation(op)
 		if op.needsEntry {
 			op.finish(op.reply, message.AnsweredRemotely)
-		} else {
-			op.waitCause = r.waitCause
-			r.loadRead(op)
+			continue
 		}
+		op.abandonReadForward()
+		op.waitCause = r.waitCause
+		r.loadRead(op)
 	}
 	r.waitCause = r.findWaitCause()
 }
@@ -121,6 +141,9 @@ func (r *replica) advanceOperations() (isActive bool) {
 		r.resendWritesIfDue()
 	}
 	r.routeHeldWrites()
+	if r.isFeedLate() || r.isExcludedAndBehind() {
+		r.forwardWaitingReads()
+	}
 	r.startConfirmedReads(&r.unconfirmed)
 	r.startConfirmedReads(&r.clockBoundReads)
 	return len(r.writes)+len(r.heldWrites)+len(r.unconfirmed)+len(r.clockBoundReads) > 0

@@ -101,6 +101,7 @@ func (r *replica) enterEpoch(epoch lineage.Epoch, ancestry lineage.Ancestry) {
 	r.digests, r.state.MinLeasePosition = nil, storage.Position{Term: epoch.GetFirstTerm()}
 	r.abandonWrites()
 	for len(r.waiters) > 0 {
+		r.waiters[0].abandonReadForward()
 		r.waiters[0].fail("the key's range entered a new epoch")
 	}
 	for index := range r.voterSubscriptions {

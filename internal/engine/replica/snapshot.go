@@ -60,7 +60,7 @@ func (r *replica) queueSnapshot(s *voterStream, isDelta bool) {
 // until isSnapshotStalled.
 func (e *Engine) countSendableChunks(s *voterStream) (chunkCount int) {
 	window := s.snapshots.window
-	for ; chunkCount < maxStepChunkCount && e.hasWindowCapacity(&window) && window.GetUnconfirmedBytes() < window.GetSharedSize(e.options.Shard.Count); chunkCount++ {
+	for ; chunkCount < maxStepChunkCount && e.hasWindowCapacity(s, &window) && window.GetUnconfirmedBytes() < window.GetSharedSize(e.options.Shard.Count); chunkCount++ {
 		window.SentBytes += snapshotChunkBytes
 	}
 	return chunkCount

@@ -18,6 +18,18 @@ var exclusionScenarios = []scenario{
 		s.repeatWrites(1, 3*s.leasePeriod)
 		s.requireExclusion(4, "", true)
 	}},
+	{"waiting-read-is-forwarded-once-the-feed-is-late", 3, 2, nil, func(s *simulation) {
+		s.dropFeed(4)
+		s.requireSuccess(s.startWrite(1, 0))
+		s.requireSuccess(s.startCommand(s.getNode(4).process, s.slots[len(s.slots)-1], step{kind: getStep}))
+	}},
+	{"forwarded-read-uses-the-feed-if-that-is-sooner", 3, 2, nil, func(s *simulation) {
+		s.dropMessages(allNodes, nodeIDs{4}, transport.RequestChannel)
+		s.delayFeed(s.getNode(4), s.leasePeriod, time.Hour)
+		s.requireSuccess(s.startWrite(1, 0))
+		s.runFor(s.leasePeriod / 2)
+		s.requireSuccess(s.startCommand(s.getNode(4).process, s.slots[len(s.slots)-1], step{kind: getStep}))
+	}},
 	{"late-acknowledgements-end-the-grants", 3, 2, nil, func(s *simulation) {
 		s.addSiteRoundTrip(s.getNode(4).site, 120*time.Millisecond, time.Hour)
 		s.stallFeeds(4)

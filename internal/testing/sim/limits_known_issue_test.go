@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
@@ -18,24 +17,6 @@ func (s *simulation) awaitReply(origin topology.NodeID, arguments ...string) str
 	reply := s.submitRequest(origin, s.parseCommand(arguments...), command.UnpipelinedPriority)
 	s.runUntil(func() bool { return *reply != "" })
 	return *reply
-}
-
-func TestExcludedNodeAnswersAReadWhoseEntryArrivesInTime(t *testing.T) {
-	var reply string
-	result := runScript(1, getTraceOutput(), getScenarioSettings(3, 2), func(s *simulation) {
-		s.waitUntilServing()
-		s.addLinkFault(time.Hour, linkFault{delay: 2 * time.Second, isAffected: func(_, to *node, channel transport.Channel) bool {
-			return to.id == 4 && channel != transport.LeaseChannel
-		}})
-		s.repeatWrites(1, 3*s.leasePeriod)
-		s.requireExclusion(4, "network", true)
-		key := string(s.slots[0].keys[0].name) + ":other"
-		s.awaitReply(1, "SET", key, "new")
-		reply = s.awaitReply(4, "GET", key)
-	})
-	require.Nil(t, result.Violation)
-	require.Regexp(t, `^(\$3\r\nnew|-TRYAGAIN )`, reply)
-	assert.Equal(knownissue.ExpectFailure(t, "excluded-node-refuses-reads"), "$3\r\nnew\r\n", reply)
 }
 
 func TestWriteOfAnExpiringKeyDoesNotDelayReadsOfAFreeze(t *testing.T) {

@@ -237,8 +237,7 @@ func TestOneSlowLinkSlowsOnlyBulkWrites(t *testing.T) {
 			t.Parallel()
 			reserveLargeHeap(t)
 			runOnTopology(t, "world8", func(s *simulation) {
-				const totalRate = 1500
-				steadyRate := chooseValue(priority.IsBulk(), 250, 750) // The link must carry the lowest bulk rate too.
+				const steadyRate, totalRate = 750, 1500
 				for _, n := range s.nodes {
 					n.cpuCosts = cpuCosts{perCall: 40 * time.Microsecond, perKiB: 7 * time.Microsecond}
 				}
@@ -257,14 +256,14 @@ func TestOneSlowLinkSlowsOnlyBulkWrites(t *testing.T) {
 				require.Equal(t, priority.IsBulk(), added.failureCount > 0)
 				if priority.IsBulk() {
 					require.Greater(t, writes.successCount+added.successCount, 12*totalRate/2*11/10)
-					require.Zero(t, slowSiteReads.failureCount)
-					assert.Less(knownissue.ExpectIntermittentFailure(t, "write-overload-of-slow-links"), slowSiteReads.maxLatency, 60*time.Millisecond)
 				}
 				added.rate = 1
 				s.runFor(4 * time.Second)
 				measureLoads(s, 4*time.Second, added)
-				require.Zero(t, writes.failureCount+added.failureCount+reads.failureCount)
+				require.Zero(t, writes.failureCount+added.failureCount+reads.failureCount+slowSiteReads.failureCount)
 				require.Less(t, reads.maxLatency, 60*time.Millisecond)
+				require.Less(t, slowSiteReads.maxLatency, 2*time.Second)
+				assert.Less(knownissue.ExpectFailure(t, "write-overload-of-slow-links"), slowSiteReads.maxLatency, 60*time.Millisecond)
 			})
 		})
 	}

@@ -76,6 +76,56 @@ func TestSlowSitesDelayNoOtherSite(t *testing.T) {
 	}
 }
 
+// TestExcludedNodeServesClientsThatStay gives a holder half of the bandwidth or the CPU time that the writes need. Its reads are all of
+// written keys, so none is local.
+func TestExcludedNodeServesClientsThatStay(t *testing.T) {
+	t.Parallel()
+	const writeRate, valueSize = 1000, 2048
+	for cause, limitNode := range map[string]func(*node){
+		"network": func(n *node) { n.downlink.bytesPerSecond = writeRate * valueSize * 55 / 100 },
+		"cpu":     func(n *node) { n.cpuCosts.perKiB = time.Second / writeRate * 10 / 11 },
+	} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			runOnTopology(t, "world8", func(s *simulation) {
+				slow := s.nodes[s.voterSiteCount+1]
+				writes := startOpenLoad(s, s.nodes[:s.voterSiteCount], writeRate, valueSize)
+				reads, ownWrites := startOpenLoad(s, []*node{slow}, 50, 0), startOpenLoad(s, []*node{slow}, 20, 1)
+				s.runFor(3 * time.Second)
+				limitNode(slow)
+				s.runFor(8 * time.Second)
+				measureLoads(s, 10*time.Second, ownWrites)
+				t.Logf("reads %v, own writes %v", reads, ownWrites)
+				require.Equal(t, cause, slow.process.engine.GetStatus().ExclusionCause)
+				assert.Zero(t, writes.failureCount+ownWrites.failureCount)
+				assert.Greater(t, reads.successCount, 50*17)
+				assert.Zero(t, reads.failureCount)
+				slow.downlink, slow.cpuCosts = bottleneck{}, cpuCosts{}
+				s.runFor(3 * s.leasePeriod)
+				assert.True(t, slow.process.engine.GetStatus().IsReady)
+			})
+		})
+	}
+}
+
+// A holder that fell behind would need snapshots, and so return long after its cause has ended.
+func TestExcludedNodeWithSpareBandwidthKeepsUp(t *testing.T) {
+	t.Parallel()
+	runOnTopology(t, "world8", func(s *simulation) {
+		distant, stalled := s.nodes[s.voterSiteCount+1], s.nodes[s.voterSiteCount+2]
+		startOpenLoad(s, s.nodes[:s.voterSiteCount], 500, 8<<10)
+		s.runFor(2 * time.Second)
+		s.addSiteRoundTrip(distant.site, 400*time.Millisecond, time.Minute)
+		s.stealCPUTimeInBursts(stalled, 0.6, 300*time.Millisecond, time.Minute)
+		s.runFor(10 * time.Second)
+		for _, n := range []*node{distant, stalled} {
+			status := n.process.engine.GetStatus()
+			assert.True(t, status.IsExcluded, "node %d", n.id)
+			assert.Less(t, status.FeedLagMs, 1000.0, "node %d", n.id)
+		}
+	})
+}
+
 // TestStarvedVotersFailOnlyExcessWrites leaves all voters of world40 60% of their CPU time, most of which goes to lease messages.
 func TestStarvedVotersFailOnlyExcessWrites(t *testing.T) {
 	t.Parallel()

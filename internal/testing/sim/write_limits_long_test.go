@@ -131,7 +131,7 @@ func TestWritesBeyondTheDownlinkOfHoldersFailNoReadAtAReadyNode(t *testing.T) {
 			s.runFor(100 * time.Millisecond)
 		}
 		t.Logf("writes %v, reads %v", writes, reads)
-		assert.Zero(knownissue.ExpectIntermittentFailure(t, "write-overload-of-slow-links"), reads.failureCount)
+		assert.Zero(t, reads.failureCount)
 	})
 }
 
