@@ -76,7 +76,7 @@ With few peers and one shard, as in `scripts/measure-fan-out.sh` with nine non-v
 | Polls from the first two wake-ups in one interval | The first version. An idle non-voter had up to 14% more context switches than without polls, for the empty ones. A moving average decides now, and it has 2 to 7% fewer |
 | `sendmmsg` for many peers | Not built. The entry into the kernel is a thirtieth of a `sendmsg`; the rest is per packet |
 | Fewer copies, and no zeroing of payloads | Not built. All copies of a voter at the peak are 7% of it, with those of the store and the log, and allocating payloads is 0.8% of an edge node |
-| Fewer duplicate entries at sites with two copies | Not built. On 110 machines about an eighth of the entries arrived twice, mostly because one shard of one copy kept its [relay](relays.md) suspended: a single late entry extends a suspension, even if the voter's feed was as late. I estimate 1% of all CPU time, and the rule protects the reads |
+| Fewer duplicate entries at sites with two copies | Not built. On 110 machines about an eighth of the entries arrived twice, mostly because one shard of one copy kept its [relay](relays.md) suspended: a single late entry extends a suspension, even if the voter's feed was as late. I estimate 1% of all CPU time, and the rule protects the reads. [Built later](bugs/suspended-relay-duplicates-entries.md) |
 
 ## What stands in the way
 

@@ -41,7 +41,14 @@ type PauseReport struct {
 // IsOutlier reports whether the node pauses much more than the median node does. Otherwise the cause is common, and moving
 // its work would relieve nobody. wasOutlier is the previous result.
 func (r PauseReport) IsOutlier(medianTotal time.Duration, wasOutlier bool) bool {
-	return r.Total > 4*medianTotal || wasOutlier && r.Total > 2*medianTotal
+	return exceedsWithHysteresis(r.Total, outlierFactor*medianTotal, wasOutlier)
+}
+
+// outlierFactor is the multiple of the median node's pauses above which a node's own machine is their cause.
+const outlierFactor = 4
+
+func exceedsWithHysteresis(value, limit time.Duration, hasExceeded bool) bool {
+	return value > limit || hasExceeded && value > limit/2
 }
 
 // PauseMeter rates the pauses of this process.

@@ -20,8 +20,8 @@ const (
 
 // RelaySuspension is the time for which a holder gets its entries from the voters, because its relay was late.
 type RelaySuspension struct {
-	endsAt   clock.Instant
-	duration time.Duration
+	startedAt, endsAt clock.Instant
+	duration          time.Duration
 }
 
 // SuspendRelay starts a suspension.
@@ -31,7 +31,7 @@ func (s *RelaySuspension) SuspendRelay(now clock.Instant, timing Timing) {
 	} else {
 		s.duration = min(2*s.duration, maxSuspensionPeriods*timing.Period)
 	}
-	s.endsAt = now.Add(s.duration)
+	s.startedAt, s.endsAt = now, now.Add(s.duration)
 }
 
 // ExtendSuspension restarts the current suspension.
@@ -39,6 +39,11 @@ func (s *RelaySuspension) ExtendSuspension(now clock.Instant) { s.endsAt = now.A
 
 // IsSuspended reports whether the last suspension lasts.
 func (s *RelaySuspension) IsSuspended(now clock.Instant) bool { return now < s.endsAt }
+
+// IsLong reports whether the last suspension lasts, and is to take at least a lease period in all.
+func (s *RelaySuspension) IsLong(now clock.Instant, timing Timing) bool {
+	return s.IsSuspended(now) && s.endsAt.Sub(s.startedAt) >= timing.Period
+}
 
 // RelayTiming has the delays that determine when a relayed entry is overdue.
 type RelayTiming struct {

@@ -77,6 +77,8 @@ type holderLoad struct {
 	transitDelay      time.Duration // Of this voter's proposals.
 	lastBulkBacklogAt clock.Instant
 	steal             policy.StealReport
+	stealAverage      policy.StealAverage
+	isStealOutlier    bool
 }
 
 func (e *Engine) buildLoadReport(voter *peer) message.LoadReport {

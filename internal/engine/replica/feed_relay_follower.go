@@ -15,6 +15,9 @@ import (
 // A range whose relay is timely has no voter as its source. Its intents still come from the voters, and so reveal an entry
 // that is overdue. All ranges of that relay then follow voters as well, until its suspension ends.
 
+// rangesPerRelayProbe bounds the share of the entries that arrive twice during a long suspension.
+const rangesPerRelayProbe = 32
+
 // relayLink is a range's use of its relay.
 type relayLink struct {
 	peer *peer // The relay that findRelay has chosen, or nil.
@@ -23,13 +26,16 @@ type relayLink struct {
 	nextRequestAt clock.Instant
 	isOnlySource  bool // follower.source is nil then.
 	isAwaited     bool // The range is in relayMonitor.awaitedReplicas.
+	// timelyIndex is the last entry that a voter has delivered by its deadline during a suspension.
+	timelyIndex uint64
 }
 
 // relayPeer is the state of a peer as this node's relay.
 type relayPeer struct {
-	rangeCount int // Of the ranges whose relayLink names it.
-	isUsable   bool
-	suspension policy.RelaySuspension
+	rangeCount         int // Of the ranges whose relayLink names it.
+	followedRangeCount int // Of those that have a requestedAt.
+	isUsable           bool
+	suspension         policy.RelaySuspension
 }
 
 // relayMonitor is the node-level state of the relay's follower.
@@ -85,6 +91,9 @@ func (e *Engine) updateRelays() {
 				e.suspendRelay(p)
 			}
 		}
+		if e.hasRedundantRelayFeeds(p) {
+			e.scheduleRelayRetry()
+		}
 		e.setRelayUsability(p, p.relay.rangeCount > 0 && p.isResponsive() && p.health < impaired && !p.relay.suspension.IsSuspended(e.clock.now))
 	}
 	e.relays.timing, e.relays.areVotersCongested = timing, 2*congestedVoterCount > e.leases.subscribedVoterCount
@@ -135,11 +144,17 @@ func (r *replica) updateRelay() {
 		r.state.Log.GetLastIndex() < r.state.ConsistentFrom.Index || len(r.voterSubscriptions) == 0:
 		r.leaveRelay()
 		e.scheduleRelayRetry()
-	case !link.peer.relay.isUsable || link.isOnlySource:
-	case e.clock.now < link.nextRequestAt || r.getFeedLag() > e.getMaxFeedLag() || e.isExcluded():
+	case !link.peer.relay.isUsable:
+		r.leaveSuspendedRelay()
+	case link.isOnlySource:
+	case e.isExcluded(): // It keeps the voter, so the relay would only send each entry again.
+		r.leaveRelay()
+		e.scheduleRelayRetry()
+	case e.clock.now < link.nextRequestAt || r.getFeedLag() > e.getMaxFeedLag():
 		e.scheduleRelayRetry()
 	case link.requestedAt == 0:
 		link.requestedAt = e.clock.now
+		link.peer.relay.followedRangeCount++
 		r.writeHolderRecord(link.peer, message.RelayFollow(r.follower.tail.GetLast(r.state.Log.GetLast())))
 		r.requestReroute()
 	case link.peer.EchoAt <= link.requestedAt:
@@ -149,6 +164,23 @@ func (r *replica) updateRelay() {
 		link.isOnlySource, r.follower.followedAt = true, e.clock.now
 		r.updateBackupSource()
 		r.awaitRelayedEntry(r.findRelayDeadline())
+	}
+}
+
+// hasRedundantRelayFeeds reports whether more ranges follow p in a long suspension than are needed to show whether it is still late.
+func (e *Engine) hasRedundantRelayFeeds(p *peer) bool {
+	return p.relay.suspension.IsLong(e.clock.now, e.timing) && p.relay.followedRangeCount > 1+p.relay.rangeCount/rangesPerRelayProbe
+}
+
+// leaveSuspendedRelay ends a redundant feed once the voter has had time to deliver.
+func (r *replica) leaveSuspendedRelay() {
+	e, link := r.engine, &r.follower.relay
+	switch {
+	case link.requestedAt == 0 || r.follower.source == nil || !e.hasRedundantRelayFeeds(link.peer):
+	case r.follower.source.EchoAt <= r.follower.followedAt:
+		r.requestReroute()
+	default:
+		r.leaveRelay()
 	}
 }
 
@@ -165,6 +197,7 @@ func (r *replica) leaveRelay() {
 		return
 	}
 	r.writeHolderRecord(link.peer, message.RelayUnfollowKind)
+	link.peer.relay.followedRangeCount--
 	link.requestedAt, link.nextRequestAt = 0, e.clock.now.Add(e.timing.Period/2)
 	e.scheduleRelayRetry()
 	r.resumeVoterFeed()
@@ -259,21 +292,27 @@ func (e *Engine) checkRelayedEntries() {
 	}
 }
 
-// sampleRelay extends the suspension of a relay that is still later than the voters, so that no read waits after its return.
+// sampleRelay extends the suspension of a relay that is still late, so that no read waits after its return. An entry that
+// the voter has not delivered in time either is no evidence: its leader or this node has stalled.
 func (r *replica) sampleRelay(from *peer, arrived *rangelog.Entry) {
-	e := r.engine
-	if !from.relay.suspension.IsSuspended(e.clock.now) || from != r.follower.relay.peer || arrived.VisibleAt == 0 || !e.clock.wall.IsBounded() {
+	e, link := r.engine, &r.follower.relay
+	if link.requestedAt == 0 || !link.peer.relay.suspension.IsSuspended(e.clock.now) || arrived.VisibleAt == 0 || !e.clock.wall.IsBounded() {
 		return
 	}
-	if e.getScheduledRelayDeadline(arrived.Schedule, 0) < e.clock.now && e.healthMonitor.feedLag <= e.getMaxFeedLag() && !e.hasOtherCauseOfDelay(from) {
+	switch isLate := e.getScheduledRelayDeadline(arrived.Schedule, 0) < e.clock.now; {
+	case from != link.peer && !isLate:
+		link.timelyIndex = arrived.Index
+	case from == link.peer && isLate && arrived.Index <= link.timelyIndex && e.healthMonitor.feedLag <= e.getMaxFeedLag() && !e.hasOtherCauseOfDelay(from):
 		from.relay.suspension.ExtendSuspension(e.clock.now)
 	}
 }
 
 // hasOtherCauseOfDelay reports whether a voter's feed would be as late as that of relay, and so would only add load.
 func (e *Engine) hasOtherCauseOfDelay(relay *peer) bool {
-	isRunning := e.clock.now.Sub(relay.lastReplyAt) < 2*e.timing.GetRenewalInterval()
-	return e.hasBacklog() || isRunning && (e.mayHaveInputBacklog() || e.relays.areVotersCongested || e.isFailoverRecent())
+	// While no message at all arrives, the silence is that of this node's own network stack.
+	isInputStalled := e.clock.now.Sub(e.arrivals.lastArrivalAt) > e.timing.GetRenewalInterval()+maxFlushInterval
+	isRunning := e.arrivals.lastArrivalAt.Sub(relay.lastReplyAt) < 2*e.timing.GetRenewalInterval()
+	return isInputStalled || e.hasBacklog() || isRunning && (e.mayHaveInputBacklog() || e.relays.areVotersCongested || e.isFailoverRecent())
 }
 
 // checkRelayProgress is checkFeedProgress for a range that lacks a released entry, and follows its relay. That entry

@@ -157,7 +157,7 @@ func (e *Engine) shouldYieldToReads() bool {
 // getSlowness combines the holder's reports. Each pause delays the writes in progress, so frequent ones need no lag to count.
 func (s *voterStream) getSlowness(medianPauseTotal time.Duration) policy.Slowness {
 	switch {
-	case s.pauses.Level >= policy.FrequentPauses && s.pauses.IsOutlier(medianPauseTotal, s.exclusion.WithholdsGrants):
+	case s.load.isStealOutlier, s.pauses.Level >= policy.FrequentPauses && s.pauses.IsOutlier(medianPauseTotal, s.exclusion.WithholdsGrants):
 		return policy.Slowness{Cause: policy.SlowCPU, Level: policy.DelayingWrites}
 	case s.isLagging && s.slowness.Cause == policy.NotSlow:
 		return policy.Slowness{Cause: policy.UnattributedLag, Level: policy.PersistentlySlow}
@@ -184,8 +184,33 @@ func (e *Engine) getSlowSiteShare(medianPauseTotal time.Duration) float64 {
 	return slowWeight / max(totalWeight, 1)
 }
 
+// findStealOutliers marks the holders whose acknowledgements a hypervisor delays. Their other threads keep running, so they report no pauses.
+// A voter must also stall more than the median voter, for whose acknowledgement a commit waits anyway.
+func (e *Engine) findStealOutliers() {
+	means, voterMeans := make([]time.Duration, 0, 128), make([]time.Duration, 0, 16)
+	for _, p := range e.peerList {
+		if p.isSubscriber() {
+			average := &p.voterStream.load.stealAverage
+			average.AddSample(e.clock.now, p.voterStream.load.steal, e.timing)
+			if means = append(means, average.GetMean()); p.subscribedRangeCount > 0 {
+				voterMeans = append(voterMeans, average.GetMean())
+			}
+		}
+	}
+	median, voterMedian := getUpperMedian(means), getUpperMedian(voterMeans)
+	for _, p := range e.peerList {
+		if s, usualMean := p.voterStream, median; s != nil {
+			if p.subscribedRangeCount > 0 {
+				usualMean = max(median, voterMedian)
+			}
+			s.load.isStealOutlier = s.load.stealAverage.IsOutlier(usualMean, s.load.isStealOutlier)
+		}
+	}
+}
+
 // excludeSlowHolders is the voter's decision.
 func (e *Engine) excludeSlowHolders() {
+	e.findStealOutliers()
 	if !slices.ContainsFunc(e.peerList, func(p *peer) bool {
 		return p.voterStream != nil && (p.voterStream.exclusion.IsExcluded() || p.voterStream.getSlowness(0).Cause != policy.NotSlow)
 	}) {

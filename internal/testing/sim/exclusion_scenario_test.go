@@ -87,6 +87,23 @@ var exclusionScenarios = []scenario{
 			s.failf("exclusion", "node 4 has an ExclusionCount of %d, expected 0", count)
 		}
 	}},
+	{"holder-with-steal-is-excluded", 3, 3, nil, func(s *simulation) {
+		s.stealCPUTime(s.getNode(4), 0.6, 5*s.leasePeriod)
+		s.runFor(4 * s.leasePeriod)
+		s.requireExclusion(4, "cpu", false)
+		s.requireWriteWithin(1, 60*time.Millisecond)
+		s.runFor(5 * s.leasePeriod)
+		s.requireExclusion(4, "", true)
+	}},
+	{"steal-that-the-median-holder-shares-excludes-nobody", 3, 3, nil, func(s *simulation) {
+		for _, n := range s.nodes {
+			s.stealCPUTime(n, chooseValue(n.id == 4, 0.5, 0.3), 5*s.leasePeriod)
+		}
+		s.runFor(5 * s.leasePeriod)
+		if count := s.getNode(4).process.engine.GetStatus().ExclusionCount; count != 0 {
+			s.failf("exclusion", "node 4 has an ExclusionCount of %d, expected 0", count)
+		}
+	}},
 	{"common-lag-excludes-nobody", 3, 3, nil, func(s *simulation) {
 		s.stallFeeds(4, 5, 6)
 		for _, id := range (nodeIDs{4, 5, 6}) {

@@ -50,10 +50,10 @@ func reserveLargeHeap(t *testing.T) {
 
 // openLoad sends one command at a fixed rate, and counts its outcomes.
 type openLoad struct {
-	rate      int
-	priority  command.Priority
-	isUrgent  bool
-	keyPrefix string
+	rate, valueSize int
+	priority        command.Priority
+	isUrgent        bool
+	keyPrefix       string
 	loadCounts
 }
 
@@ -76,7 +76,7 @@ func (c loadCounts) String() string {
 
 // startOpenLoad sends a SET of valueSize bytes, or a GET if that is zero, to each of origins in turn. Both use 256 keys.
 func startOpenLoad(s *simulation, origins []*node, rate, valueSize int) *openLoad {
-	load, value := &openLoad{rate: rate}, make([]byte, valueSize)
+	load, value := &openLoad{rate: rate, valueSize: valueSize}, make([]byte, valueSize)
 	var sendCommand func()
 	sendCommand = func() {
 		s.schedule(time.Second/time.Duration(load.rate), sendCommand)

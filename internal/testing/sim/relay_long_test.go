@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/admin/status"
@@ -31,10 +32,15 @@ func getCopySettings(t *testing.T, name string, copyCount int) settings {
 
 func runUnderWrites(t *testing.T, chosen settings, script func(s *simulation, writes *openLoad)) {
 	t.Helper()
+	runUnderWriteRate(t, chosen, 300, relayedValueSize, script)
+}
+
+func runUnderWriteRate(t *testing.T, chosen settings, rate, valueSize int, script func(s *simulation, writes *openLoad)) {
+	t.Helper()
 	result := runScript(1, getTraceOutput(), chosen, func(s *simulation) {
 		s.isHistoryIgnored = true
 		s.waitUntilServing()
-		writes := startOpenLoad(s, s.nodes[:s.copiesPerSite*s.voterSiteCount], 300, relayedValueSize)
+		writes := startOpenLoad(s, s.nodes[:s.copiesPerSite*s.voterSiteCount], rate, valueSize)
 		s.runFor(4 * s.leasePeriod)
 		script(s, writes)
 	})
@@ -50,7 +56,7 @@ func measureWANCopies(s *simulation, duration time.Duration, writes *openLoad) (
 	received, sent = map[string]float64{}, map[string]float64{}
 	for id, l := range s.links {
 		if from, to := s.getNode(id.from).site, s.getNode(id.to).site; from != to {
-			copyCount := float64(l.sentBytes) / float64(writes.successCount*relayedValueSize)
+			copyCount := float64(l.sentBytes) / float64(writes.successCount*writes.valueSize)
 			received[to], sent[from] = received[to]+copyCount, sent[from]+copyCount
 		}
 	}
@@ -59,12 +65,63 @@ func measureWANCopies(s *simulation, duration time.Duration, writes *openLoad) (
 
 func TestValueEntersEachSiteOnce(t *testing.T) {
 	t.Parallel()
-	runUnderWrites(t, getCopySettings(t, "world8", 2), func(s *simulation, writes *openLoad) {
-		received, _ := measureWANCopies(s, 10*s.leasePeriod, writes) // The farthest site suspends its relay now and then.
+	runUnderWriteRate(t, getCopySettings(t, *timingTopology, 2), 500, 8<<10, func(s *simulation, writes *openLoad) {
+		received, _ := measureWANCopies(s, 2*s.leasePeriod, writes)
 		t.Logf("copies into each site: %.2f; %d suspensions", slices.Sorted(maps.Values(received)), sumCounter(s, func(c status.Counters) uint64 { return c.RelaySuspensionCount }))
 		for index, n := range s.nodes {
 			// A voter site also gets the proposals for the ranges that it leads.
 			require.Less(t, received[n.site], chooseValue(index < 2*s.voterSiteCount, 1.4, 1.2), n.site)
+		}
+	})
+}
+
+// addSteal stalls the node's process and its packets, each for share of the time and for up to 150 ms at once.
+func (s *simulation) addSteal(n *node, share float64) {
+	s.stealCPUTime(n, share, time.Minute)
+	s.stallPackets(n, share, 150*time.Millisecond, time.Minute)
+}
+
+// Each node relays half of the ranges to the other of its site.
+func TestStealAtHoldersDuplicatesFewEntries(t *testing.T) {
+	t.Parallel()
+	runUnderWrites(t, getCopySettings(t, "world8", 2), func(s *simulation, writes *openLoad) {
+		holders := s.nodes[2*s.voterSiteCount:]
+		for _, n := range holders {
+			s.addSteal(n, 0.2)
+		}
+		s.runFor(4 * s.leasePeriod)
+		var before []status.Counters
+		for _, n := range holders {
+			before = append(before, n.process.engine.GetStatus().Counters)
+		}
+		measureLoads(s, 8*s.leasePeriod, writes)
+		require.Zero(t, writes.failureCount)
+		for index, n := range holders {
+			duplicateCount := n.process.engine.GetStatus().DuplicateEntryCount - before[index].DuplicateEntryCount
+			t.Logf("node %d has %d duplicates of %d entries", n.id, duplicateCount, writes.successCount)
+			assert.Less(t, int(duplicateCount), writes.successCount/6, "node %d", n.id)
+		}
+	})
+}
+
+func TestHoldersWithStealDelayNoOtherSite(t *testing.T) {
+	t.Parallel()
+	runUnderWrites(t, getCopySettings(t, "world8", 2), func(s *simulation, writes *openLoad) {
+		holders := s.nodes[2*s.voterSiteCount:]
+		starved := []*node{holders[0], holders[len(holders)-1]}
+		measureLoads(s, s.leasePeriod, writes)
+		usualMedian := writes.getMedianLatency()
+		for _, n := range starved {
+			s.addSteal(n, 0.5)
+		}
+		reads := startOpenLoad(s, starved, 200, 0)
+		s.runFor(5 * s.leasePeriod)
+		measureLoads(s, 3*s.leasePeriod, writes)
+		t.Logf("writes %v, p50 before the fault %v; reads at the starved nodes %v", writes, usualMedian, reads)
+		assert.Zero(t, writes.failureCount+reads.failureCount)
+		assert.Less(t, writes.getMedianLatency(), usualMedian*11/10)
+		for _, n := range s.nodes {
+			assert.EqualValues(t, chooseValue(slices.Contains(starved, n), 1, 0), n.process.engine.GetStatus().ExclusionCount, "node %d", n.id)
 		}
 	})
 }
