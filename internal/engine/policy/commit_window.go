@@ -12,6 +12,9 @@ const (
 	// burstGain multiplies a commitWindow that has had no queue for commitQueueHistoryDuration.
 	burstGain                  = 3
 	commitQueueHistoryDuration = 10 * time.Second
+	// lateFeedDivisor divides the allowed queue and the minimum size while commits queue and a holder's feed lags. The feeds
+	// share the voters' uplinks, and a commit needs only the fastest of those. A late feed alone may be the holder's own fault.
+	lateFeedDivisor = 4
 )
 
 // commitWindow bounds the writes that a leader has admitted and not committed. The rate alone does not: minRate is more
@@ -20,6 +23,7 @@ type commitWindow struct {
 	DeliveryWindow
 	baseDelay   time.Duration // Of a commit without a queue.
 	queuedUntil clock.Instant
+	hasLateFeed bool
 	// meanWriteSize converts bytes to a Cost, most of which is per write unless the writes are large.
 	meanWriteSize float64
 }
@@ -39,10 +43,21 @@ func (w *commitWindow) hasRecentQueue() bool { return w.updatedAt < w.queuedUnti
 // hasCapacity reports whether the usage is below maxUsage, or below burstGain times that in a burst.
 func (w *commitWindow) hasCapacity(now clock.Instant, maxUsage float64) bool {
 	usage := w.GetUsage(now, w.getMaxDelay())
+	if w.hasLateFeed && w.hasRecentQueue() {
+		size := max(w.bytesPerSecond*(w.baseDelay+maxCommitQueueDelay/lateFeedDivisor).Seconds(), MinDeliveryWindow/lateFeedDivisor)
+		usage = float64(w.sentOffset-w.confirmedOffset) / size
+	}
 	if usage >= 1 && w.getOldestAge(now) > w.getMaxDelay() {
 		w.queuedUntil = now.Add(commitQueueHistoryDuration)
 	}
 	return usage < maxUsage || usage < burstGain*maxUsage && !w.hasRecentQueue()
+}
+
+// SetLateFeed takes whether any holder reports that the network delays its feed.
+func (a *Admission[Write]) SetLateFeed(hasLateFeed bool) {
+	for class := range a.commits {
+		a.commits[class].hasLateFeed = hasLateFeed
+	}
 }
 
 // CommitOffsets has the last offsets that AdmitWrite and AdmitExpansion have given to some writes.

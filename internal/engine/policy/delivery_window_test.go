@@ -36,3 +36,25 @@ func TestAdmissionWaitsForCommits(t *testing.T) {
 	admission.RecordCommit(now, offsets)
 	require.Same(t, ticket, admission.FindDueTicket(now))
 }
+
+func TestLateFeedShrinksOnlyACommitWindowThatHasAQueue(t *testing.T) {
+	var admission Admission[int]
+	now := clock.Instant(time.Hour)
+	// fillWindow returns the bytes that pass, and commits them after delay. They then no longer count towards the rate.
+	fillWindow := func(delay time.Duration) (byteCount int) {
+		var offsets CommitOffsets
+		for ; admission.commits[OrdinaryClass].hasCapacity(now, 1); byteCount += 1 << 10 {
+			offsets.AddRequest(OrdinaryClass, admission.AdmitWrite(now, OrdinaryClass, 1<<10))
+		}
+		now = now.Add(delay)
+		require.False(t, admission.CanAdmitAtOnce(now, OrdinaryClass))
+		admission.RecordCommit(now, offsets)
+		now = now.Add(3 * deliveryRatePeriod)
+		return byteCount
+	}
+	admission.SetLateFeed(true)
+	require.Equal(t, burstGain*MinDeliveryWindow, fillWindow(2*maxCommitQueueDelay))
+	require.Equal(t, MinDeliveryWindow/lateFeedDivisor, fillWindow(0))
+	admission.SetLateFeed(false)
+	require.Equal(t, MinDeliveryWindow, fillWindow(0))
+}

@@ -217,6 +217,9 @@ func (e *Engine) updateCongestion() {
 	if e.excusesStalls() {
 		jitter = e.getVoterJitter()
 	}
+	e.leadership.admission.SetLateFeed(slices.ContainsFunc(e.peerList, func(p *peer) bool {
+		return p.isSubscriber() && p.voterStream.slowness.Cause == policy.SlowNetwork
+	}))
 	previousMargin := e.getOverloadLeadMargin()
 	e.leadership.admission.UpdateRates(e.clock.now, policy.Feedback{
 		Congestion:      e.congestionMonitor.detector.DetectCongestion(e.clock.now, e.timing, load.nodes),
