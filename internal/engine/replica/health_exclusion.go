@@ -19,7 +19,8 @@ type exclusionState struct {
 	cause policy.SlowCause
 	// isExcluded is a copy of cause != NotSlow for other goroutines.
 	isExcluded atomic.Bool
-	limiter    policy.ExclusionLimiter
+	// laggingLimiter is limiter for the holders that are a second behind. A shorter lag of most sites must not send clients back to those.
+	limiter, laggingLimiter policy.ExclusionLimiter
 	// isYieldingToReads stops the confirmations that reopen the voters' feed and snapshot windows.
 	isYieldingToReads bool
 }
@@ -170,13 +171,13 @@ func (p *peer) isSubscriber() bool {
 	return p.voterStream != nil && p.voterStream.subscriptionCount > 0
 }
 
-// getSlowSiteShare counts each site by the share of its nodes that are slow.
-func (e *Engine) getSlowSiteShare(medianPauseTotal time.Duration) float64 {
+// getSlowSiteShare counts each site by the share of its nodes that isSlow accepts.
+func (e *Engine) getSlowSiteShare(isSlow func(*voterStream) bool) float64 {
 	var slowWeight, totalWeight float64
 	for _, p := range e.peerList {
 		if node := e.cluster.GetNode(p.id); node != nil && p.isSubscriber() {
 			weight := 1 / float64(max(len(e.cluster.GetSiteNodes(node.Site)), 1))
-			if totalWeight += weight; p.voterStream.getSlowness(medianPauseTotal).Cause != policy.NotSlow {
+			if totalWeight += weight; isSlow(p.voterStream) {
 				slowWeight += weight
 			}
 		}
@@ -217,15 +218,20 @@ func (e *Engine) excludeSlowHolders() {
 		return
 	}
 	medianPauseTotal := e.getMedianPauseTotal((*peer).isSubscriber)
-	e.exclusion.limiter.RecordSlowShare(e.clock.now, e.getSlowSiteShare(medianPauseTotal), e.timing)
+	slowShare := e.getSlowSiteShare(func(s *voterStream) bool { return s.getSlowness(medianPauseTotal).Cause != policy.NotSlow })
+	e.exclusion.limiter.RecordSlowShare(e.clock.now, slowShare, e.timing)
+	e.exclusion.laggingLimiter.RecordSlowShare(e.clock.now, e.getSlowSiteShare(func(s *voterStream) bool { return s.isLagging }), e.timing)
 	for _, p := range e.peerList {
 		s := p.voterStream
 		if s == nil {
 			continue
 		}
 		var next policy.Exclusion
-		if p.isSubscriber() {
-			next = e.exclusion.limiter.DecideExclusion(e.clock.now, s.getSlowness(medianPauseTotal))
+		if limiter := &e.exclusion.limiter; p.isSubscriber() {
+			if s.isLagging && s.exclusion.IsExcluded() {
+				limiter = &e.exclusion.laggingLimiter
+			}
+			next = limiter.DecideExclusion(e.clock.now, s.getSlowness(medianPauseTotal))
 		}
 		if next.IsExcluded() != s.exclusion.IsExcluded() || next.WithholdsGrants != s.exclusion.WithholdsGrants {
 			e.logger.Info("the exclusion of a holder changed", "holder", e.getNodeName(p.id), "is_excluded", next.IsExcluded(),

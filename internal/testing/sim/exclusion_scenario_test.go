@@ -110,6 +110,18 @@ var exclusionScenarios = []scenario{
 			s.requireExclusion(id, "", true)
 		}
 	}},
+	{"short-common-lag-ends-no-exclusion-of-a-holder-that-is-far-behind", 3, 5, nil, func(s *simulation) {
+		s.stallFeeds(4)
+		s.requireExclusion(4, "network", true)
+		for _, n := range s.nodes[4:] {
+			s.delayFeed(n, s.leasePeriod*2/5, s.leasePeriod/2)
+		}
+		for range 20 {
+			s.startWrite(1, 0)
+			s.runFor(s.leasePeriod / 20)
+			s.requireExclusion(4, "network", true)
+		}
+	}},
 	{"relapse-extends-the-exclusion", 3, 2, nil, func(s *simulation) {
 		for range 5 {
 			s.stallMessages(s.leasePeriod, allNodes, nodeIDs{4}, transport.FeedChannel)
