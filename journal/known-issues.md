@@ -14,7 +14,7 @@
 | Issue and journal file | Expected failure | State | Note |
 |---|---|---|---|
 | [`partition-beside-starved-voters`](bugs/starved-voter-keeps-leading.md#a-partition-beside-starved-voters) | `TestPartitionBesideStarvedVoters` | Attempt failed |  |
-| [`write-overload-of-slow-links`](bugs/slow-link-collapse.md) | `TestNewLeaderSendsALargeEntryOnce`, `TestOneSlowLinkSlowsOnlyBulkWrites`, `TestWritesBeyondASlowUplinkAreRefused` | Attempt failed | Partly fixed. One design is unbuilt |
+| [`write-overload-of-slow-links`](bugs/slow-link-collapse.md) | `TestNewLeaderSendsALargeEntryOnce`, `TestOneSlowLinkSlowsOnlyBulkWrites`, `TestWritesBeyondASlowUplinkAreRefused` | Attempt failed | Partly fixed. Counting the feed's lag halved the uncertain writes |
 | [`node-knows-no-current-peer`](bugs/absent-node-never-rejoins.md) | `TestNodeRejoinsAfterEveryPeerWasReplaced` | Attempt failed |  |
 | [`abandoned-epoch-at-old-release`](bugs/lossless-recovery-not-repeatable.md) | `TestAbandonedEpochWithoutAncestryStopsNoRange` | No fix possible |  |
 | [`restored-short-lease-period`](bugs/outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible | Fixed for copies of files |

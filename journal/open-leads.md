@@ -6,7 +6,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 
 | Known issue | Design | Obstacle |
 |---|---|---|
-| `write-overload-of-slow-links` | Holders report their feed lag, and the commit window counts it | |
+| `write-overload-of-slow-links` | A leader's first burst depends on the links' measured bandwidth | An idle cluster has measured none, and a smaller burst slows every rise on fast links |
 
 ## Possible losses and wrong answers
 
