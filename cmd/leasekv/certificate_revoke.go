@@ -47,8 +47,12 @@ func revokeRemovedNodes(directory string, previous []topology.Node, cluster *top
 		}
 		event := changeEvent{RemovedNode: &node}
 		if directory != "" {
-			// The current certificate of a replaced node is already that of its successor.
-			switch err := security.RevokeRemovedNode(directory, node, cluster.FindNode(node.Name) != nil); {
+			if successor := cluster.FindNode(node.Name); successor != nil {
+				err = security.RevokePredecessors(directory, *successor)
+			} else {
+				err = security.RevokeCertificates(directory, node.Name, false)
+			}
+			switch {
 			case err == nil:
 				event.RevocationStep = fmt.Sprintf("its certificates are revoked: copy %s to every node, proxy and client", security.GetRevocationListPath(directory))
 			case errors.Is(err, security.ErrCannotRevoke):

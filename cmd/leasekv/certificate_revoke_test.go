@@ -44,5 +44,6 @@ func TestOutdatedFileRevokesNoCertificateOfASuccessor(t *testing.T) {
 	}
 	require.True(t, hasRevoked(nodes[0], nodes[1]))
 	require.False(t, hasRevoked(nodes[0], nodes[1]), "the successor's certificate was renewed")
-	require.True(t, hasRevoked(nodes[1], nodes[2]))
+	require.True(t, hasRevoked(nodes[0], nodes[2]), "the successor was replaced too")
+	require.False(t, hasRevoked(nodes[1], nodes[2]))
 }

@@ -6,6 +6,8 @@
 
 **Cause.** A command revokes by name for each node ID that its file has and the cluster lacks, and spared only the current node certificate.
 
-**Fix.** The credentials directory records each removed ID, and its name's certificates are revoked only once for it. Replacements by earlier releases have no such record, so the first outdated file still revokes too much for them.
+**Fix.** The credentials directory records each successor's ID, and the earlier certificates of its name are revoked only once for it. Replacements by earlier releases have no such record, so the first outdated file still revokes too much for them.
+
+A first version recorded the removed ID instead. A tester (a model) showed that a second replacement with the outdated file then revoked nothing.
 
 **Test.** `TestOutdatedFileRevokesNoCertificateOfASuccessor` failed before.

@@ -11,7 +11,7 @@
 //	private/ca.pem               the certificate and key of the issuing CA; for the operator only
 //	private/client-port-ca.pem   the same for the client ports
 //	private/issued/NAME.crt      the unexpired certificates of a node, which a revocation needs
-//	private/issued/ID.removed    the name of a removed node whose certificates are revoked
+//	private/issued/ID.successor  the name of a node whose predecessors' certificates are revoked
 //	private/USER.password        a plaintext password; for the operator and that user only
 package security
 

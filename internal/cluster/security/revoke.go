@@ -96,19 +96,17 @@ func RevokeCertificates(directory, nodeName string, keepsCurrent bool) error {
 	return writeRevocationList(directory, authority, entries)
 }
 
-// RevokeRemovedNode revokes the certificates of node's name once for each node ID. Later ones belong to a successor of that name.
-func RevokeRemovedNode(directory string, node topology.Node, hasSuccessor bool) error {
-	markerPath := filepath.Join(directory, privateDirectoryName, issuedDirectoryName, fmt.Sprintf("%d.removed", node.ID))
-	if name, err := os.ReadFile(markerPath); hasSuccessor && err == nil && string(name) == node.Name {
+// RevokePredecessors revokes the certificates that earlier nodes of successor's name had. It does so once for each successor,
+// because the later certificates are its own.
+func RevokePredecessors(directory string, successor topology.Node) error {
+	markerPath := filepath.Join(directory, privateDirectoryName, issuedDirectoryName, fmt.Sprintf("%d.successor", successor.ID))
+	if name, err := os.ReadFile(markerPath); err == nil && string(name) == successor.Name {
 		return nil
 	}
-	if err := RevokeCertificates(directory, node.Name, hasSuccessor); err != nil {
+	if err := RevokeCertificates(directory, successor.Name, true); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(markerPath), 0o700); err != nil {
-		return err
-	}
-	return disk.ReplaceFile(fileSystem, markerPath, []byte(node.Name), privateFileMode)
+	return disk.ReplaceFile(fileSystem, markerPath, []byte(successor.Name), privateFileMode)
 }
 
 func writeRevocationList(directory string, authority *tls.Certificate, entries []revocation.Entry) error {
