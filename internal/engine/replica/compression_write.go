@@ -148,10 +148,11 @@ func (v *voter) decompressLoggedRecords(records []storage.Record) (work int, isP
 }
 
 // compressWrites compresses the writes of the entry at entryIndex, and returns the work that the engine spent on it.
-func (v *voter) compressWrites(p *proposal, writes []storage.Write, entryIndex uint64) (work int) {
+// hasSkippedValue is set if a value stays plain without an attempt, for lack of time or of the dictionaries.
+func (v *voter) compressWrites(p *proposal, writes []storage.Write, entryIndex uint64) (work int, hasSkippedValue bool) {
 	e, state := v.replica.engine, &v.leader.compression
 	if !e.mayCompress() || isMembershipWrite(p.request) {
-		return 0
+		return 0, true
 	}
 	for index := range writes {
 		write := &writes[index]
@@ -162,6 +163,7 @@ func (v *voter) compressWrites(p *proposal, writes []storage.Write, entryIndex u
 		}
 		e.sampleValue(write.Key, plain)
 		if !v.loadDictionaries() || state.isDisabled {
+			hasSkippedValue = true
 			continue
 		}
 		current := state.dictionaries.GetCurrent()
@@ -169,6 +171,7 @@ func (v *voter) compressWrites(p *proposal, writes []storage.Write, entryIndex u
 			compressed, isPrepared := p.prepared.findValue(current, plain)
 			if !isPrepared {
 				if work >= maxCompressionWork {
+					hasSkippedValue = true
 					continue
 				}
 				compressed, work = current.Compress(plain), work+compressionWork*len(plain)
@@ -181,7 +184,7 @@ func (v *voter) compressWrites(p *proposal, writes []storage.Write, entryIndex u
 			work += compressionWork * len(plain)
 		}
 	}
-	return work
+	return work, hasSkippedValue
 }
 
 // countValueBytes accounts for the writes of an entry that this leader appends.

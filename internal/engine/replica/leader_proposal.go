@@ -284,8 +284,11 @@ func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time
 	v.refuseLateRenewal(p, records, now, &outcome, &when)
 	e.refuseForeignKeys(request, &outcome, &when)
 	v.limitGrowth(request, records, &outcome, &when)
-	p.evaluationWork = decodingWork + outcome.Work + v.compressWrites(p, outcome.Writes, position.Index+uint64(outcome.History.ReservedCount))
-	v.limitCompressedGrowth(p, records, &outcome, &when)
+	compressionCost, hasSkippedValue := v.compressWrites(p, outcome.Writes, position.Index+uint64(outcome.History.ReservedCount))
+	p.evaluationWork = decodingWork + outcome.Work + compressionCost
+	if !hasSkippedValue {
+		v.limitCompressedGrowth(p, records, &outcome, &when)
+	}
 	v.limitSpace(p, &outcome, &when)
 	position.Index += uint64(outcome.History.ReservedCount)
 	if len(outcome.Writes) > 0 {

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -22,6 +24,12 @@ func TestOverwriteThatCompressesWorseCountsAsGrowth(t *testing.T) {
 		}
 		s.awaitReply(4, "SET", key, strings.Repeat("a", len(randomValue)))
 		s.awaitReply(4, "SET", key+":random", string(randomValue))
+		// The leader leaves some of this many computed values plain, to bound its work.
+		transaction := [][][]byte{}
+		for index := range 8 {
+			s.awaitReply(4, "SET", fmt.Sprint("{", key, "}", index), strings.Repeat("a", 30_000))
+			transaction = append(transaction, bytes.Fields(fmt.Append(nil, "EXPIRE {", key, "}", index, " 1000")))
+		}
 		for _, p := range s.listProcesses() {
 			p.callEngine(localSource, func() { p.engine.GetEngine(0).SetCapacity(capacity.Disk, 1<<20) })
 		}
@@ -34,6 +42,11 @@ func TestOverwriteThatCompressesWorseCountsAsGrowth(t *testing.T) {
 		require.Equal(t, ":4000\r\n", s.awaitReply(4, "SETRANGE", key, "100", string(randomValue[:64])))
 		require.Equal(t, ":1\r\n", s.awaitReply(4, "EXPIRE", key, "1000"))
 		require.Equal(t, command.ReplyOK, s.awaitReply(4, "SET", key+":random", string(randomValue)))
+		request, err := command.ParseTransaction(2, nil, transaction)
+		require.NoError(t, err)
+		reply := s.submitRequest(4, request, command.UnpipelinedPriority)
+		s.runUntil(func() bool { return *reply != "" })
+		require.Equal(t, "*8\r\n"+strings.Repeat(":1\r\n", 8), *reply)
 	})
 	require.Nil(t, result.Violation)
 }
