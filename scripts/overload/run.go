@@ -152,6 +152,11 @@ func (r *run) startSteadyLoad(s scenario) error {
 	r.startStream(r.ctx, "checks", 500, checks.sendCheck)
 	if s.hasSlowSite {
 		r.startStream(r.ctx, "client", 100, r.sendClientCheck)
+		checks, err := r.openConnections([]string{r.edge.ClientAddress}, 512)
+		if err != nil {
+			return err
+		}
+		r.startStream(r.ctx, "node's port", 100, checks.sendCheck)
 		address, _, err := r.startProxy()
 		if err == nil {
 			checks, err = r.openConnections([]string{address}, 256)

@@ -20,7 +20,7 @@ type scenario struct {
 	name string
 	// writePercent is the steady rate of ordinary writes, as a share of the capacity.
 	writePercent int
-	// hasSlowSite adds checks at run.edge, through the Go client and the proxy.
+	// hasSlowSite adds checks at run.edge, through the Go client, the proxy and the node's own port.
 	hasSlowSite  bool
 	disturbances []disturbance
 }
