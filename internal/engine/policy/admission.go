@@ -137,7 +137,7 @@ func (a *Admission[Write]) HasQueue() bool {
 func (a *Admission[Write]) UpdateRates(now clock.Instant, feedback Feedback) {
 	hasLostAllRanges := feedback.RangeShare == 0 && a.rates.rangeShare > 0
 	for _, window := range [...]*commitWindow{&a.commits[OrdinaryClass], &a.commits[BulkClass], &a.expansion[0].commits, &a.expansion[1].commits} {
-		window.baseDelay = feedback.CommitDelay + feedback.Jitter
+		window.baseDelay, window.jitter = feedback.CommitDelay, feedback.Jitter
 		if window.advanceTime(now); hasLostAllRanges { // The delivery rate now decays to zero, and must not limit the ranges that return.
 			window.queuedUntil = 0
 		}

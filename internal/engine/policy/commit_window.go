@@ -21,9 +21,11 @@ const (
 // than a slow link carries, and a queue of seconds forms before the holders have reported it.
 type commitWindow struct {
 	DeliveryWindow
-	baseDelay   time.Duration // Of a commit without a queue.
-	queuedUntil clock.Instant
-	hasLateFeed bool
+	baseDelay, jitter time.Duration // Of a commit without a queue.
+	queuedUntil       clock.Instant
+	// isQueueRecurring is set if the recent queue formed while an earlier one, which had drained, was recent. One outage does not explain that.
+	hasDrained, isQueueRecurring bool
+	hasLateFeed                  bool
 	// meanWriteSize converts bytes to a Cost, most of which is per write unless the writes are large.
 	meanWriteSize float64
 }
@@ -36,19 +38,33 @@ func (w *commitWindow) recordWriteSize(size int) {
 	w.meanWriteSize += (float64(size) - w.meanWriteSize) / sampleCount
 }
 
-func (w *commitWindow) getMaxDelay() time.Duration { return w.baseDelay + maxCommitQueueDelay }
+func (w *commitWindow) getMaxDelay() time.Duration {
+	return w.baseDelay + w.jitter + maxCommitQueueDelay
+}
 
 func (w *commitWindow) hasRecentQueue() bool { return w.updatedAt < w.queuedUntil }
 
+// getAllowedSize omits the jitter while queues recur. Writes would otherwise fill that allowance, and each stall would add to their delay.
+func (w *commitWindow) getAllowedSize() float64 {
+	delay, queueDelay, minSize := w.baseDelay+w.jitter, maxCommitQueueDelay, float64(MinDeliveryWindow)
+	if w.hasRecentQueue() && w.isQueueRecurring {
+		delay, queueDelay = w.baseDelay, maxCommitQueueDelay/2
+	}
+	if w.hasRecentQueue() && w.hasLateFeed {
+		queueDelay, minSize = maxCommitQueueDelay/lateFeedDivisor, minSize/lateFeedDivisor
+	}
+	return max(w.bytesPerSecond*(delay+queueDelay).Seconds(), minSize)
+}
+
 // hasCapacity reports whether the usage is below maxUsage, or below burstGain times that in a burst.
 func (w *commitWindow) hasCapacity(now clock.Instant, maxUsage float64) bool {
-	usage := w.GetUsage(now, w.getMaxDelay())
-	if w.hasLateFeed && w.hasRecentQueue() {
-		size := max(w.bytesPerSecond*(w.baseDelay+maxCommitQueueDelay/lateFeedDivisor).Seconds(), MinDeliveryWindow/lateFeedDivisor)
-		usage = float64(w.sentOffset-w.confirmedOffset) / size
-	}
-	if usage >= 1 && w.getOldestAge(now) > w.getMaxDelay() {
-		w.queuedUntil = now.Add(commitQueueHistoryDuration)
+	w.advanceTime(now)
+	usage := float64(w.sentOffset-w.confirmedOffset) / w.getAllowedSize()
+	if w.getOldestAge(now) <= w.getMaxDelay() {
+		w.hasDrained = true
+	} else if usage >= 1 {
+		w.isQueueRecurring = w.hasRecentQueue() && (w.isQueueRecurring || w.hasDrained)
+		w.queuedUntil, w.hasDrained = now.Add(commitQueueHistoryDuration), false
 	}
 	return usage < maxUsage || usage < burstGain*maxUsage && !w.hasRecentQueue()
 }
