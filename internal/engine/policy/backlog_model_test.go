@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 // backlogModel is a leaderModel whose admitted writes wait for nodes that serve capacity writes a second, unless isStalled is set.
@@ -35,10 +33,9 @@ func TestRateStaysNearTheCapacityAfterASuddenOverload(t *testing.T) {
 	const capacity = 8000
 	model := newBacklogModel(capacity)
 	model.runSeconds(10, classRates{capacity / 5})
-	marker := knownissue.ExpectFailure(t, "admission-undershoots-capacity")
 	for second := range 15 {
 		admitted, _ := model.runSeconds(1, classRates{3 * capacity})
-		assert.Greater(marker, admitted[OrdinaryClass], capacity/2, "in second %d", second)
+		assert.Greater(t, admitted[OrdinaryClass], capacity/2, "in second %d", second)
 	}
 }
 

@@ -42,6 +42,9 @@ const (
 	decreaseFactor = 0.8
 	// After congestion the limit is resumeShare of the measured capacity, and grows by n times growthStep in round n.
 	resumeShare, growthStep = 0.94, 0.002
+	// For a steadyPeriod, the backlog of CPUs or disks drains at a limit of drainShare times its episode's mean usage. Further
+	// decreases would end it little sooner, and would lower that measure of the capacity.
+	drainShare = 0.6
 	// From slowGrowthRoundCount rounds on, the measured capacity was too low, and the growth accelerates.
 	slowGrowthRoundCount = 20
 	// A limit is at least steadyHeadroom times the steady usage. That decays with the time constant steadyPeriod, once
@@ -273,7 +276,11 @@ func (c *rateController) decreaseLimit(now clock.Instant, feedback Feedback) {
 	// A leader below the mean of all leaders counts half of the difference too, so that their limits converge.
 	usage = max(usage, (usage+c.clusterUsage.getLast()/float64(max(feedback.LeaderCount, 1)))/2, c.getMinLimit())
 	episode.usageSum, episode.decreaseCount, episode.lastDecreaseAt = episode.usageSum+usage, episode.decreaseCount+1, now
-	c.limit = max(decreaseFactor*min(usage, cmp.Or(c.limit, usage)), c.getMinLimit())
+	previousLimit := min(usage, cmp.Or(c.limit, usage))
+	c.limit = max(decreaseFactor*previousLimit, c.getMinLimit())
+	if !feedback.HasLateEntries && !feedback.HasTransitQueue && time.Duration(episode.decreaseCount)*feedback.Delay < steadyPeriod {
+		c.limit = max(c.limit, min(previousLimit, drainShare*episode.usageSum/float64(episode.decreaseCount)))
+	}
 }
 
 func (c *rateController) increaseLimit(utilization float64, hasQueue bool) {
