@@ -48,6 +48,10 @@ var mutations = []mutation{
 	{"exclusion-in-general-overload", "engine/policy/exclusion.go", "slowShare >= 0.5", "false"},
 	{"exclusion-without-backoff", "engine/policy/exclusion.go", "2*f.recoveryTime", "0"},
 	{"exclusion-for-one-long-path", "engine/replica/health_exclusion.go", "&& roundTrips.shortest > maxRoundTrip*3/4", ""},
+	{"exclusion-ignores-steal", "engine/replica/health_exclusion.go", "case s.load.isStealOutlier, ", "case "},
+	{"exclusion-for-common-steal", "engine/policy/steal_average.go", "outlierFactor*median", "0"},
+	{"exclusion-ends-with-any-common-lag", "engine/replica/health_exclusion.go", "s.isLagging && s.exclusion.IsExcluded()", "false"},
+	{"exclusion-forwards-no-waiting-read", "engine/replica/read.go", "r.isFeedLate() || r.isExcludedAndBehind()", "false"},
 	{"exclusion-stays-ready", "engine/replica/status.go", "!result.IsExcluded &&", ""},
 
 	{"keyspace-feeds-other-sites", "engine/replica/keyspace.go", "channel == transport.LeaseChannel ||", "true ||"},
