@@ -24,16 +24,17 @@ import (
 )
 
 type flags struct {
-	Executable     string         `arg:"" type:"existingfile" help:"The leasekv binary."`
-	Match          *regexp.Regexp `default:"." help:"Run only the scenarios whose name matches. A cell is named KIND/PATH/KEYS, such as scripts/proxy/one."`
-	Topology       string         `default:"world8" help:"The sites. The scenarios need two that do not vote."`
-	CPUs           []int          `name:"cpus" default:"0,1,2,3,4,5,6,7" help:"The CPU of each node. Run this command on others."`
-	ProcessorCount int            `name:"gomaxprocs" default:"2" help:"GOMAXPROCS of each node. A machine with one CPU has 1."`
-	Capacity       int            `help:"Writes a second that the cluster carries. The scenario 'flood' prints the accepted rate. A cell measures it by default."`
-	IsMatrix       bool           `name:"matrix" help:"Run the cells of the matrix instead of the scenarios."`
-	Phases         []string       `default:"client,node,voter,voters,overload" enum:"client,node,voter,voters,leader-restart,overload" help:"What a cell stalls or restarts, and whether it ends with an overload. The path all-ports does not reconnect after a restart."`
-	Duration       time.Duration  `default:"12s" help:"Length of each disturbance."`
-	IsTraced       bool           `name:"trace" help:"Also print the latencies and the nodes' state in each second."`
+	Executable      string         `arg:"" type:"existingfile" help:"The leasekv binary."`
+	Match           *regexp.Regexp `default:"." help:"Run only the scenarios whose name matches. A cell is named KIND/PATH/KEYS, such as scripts/proxy/one."`
+	Topology        string         `default:"world8" help:"The sites. The scenarios need two that do not vote."`
+	CPUs            []int          `name:"cpus" default:"0,1,2,3,4,5,6,7" help:"The CPU of each node. Run this command on others."`
+	ProcessorCount  int            `name:"gomaxprocs" default:"2" help:"GOMAXPROCS of each node. A machine with one CPU has 1."`
+	Capacity        int            `help:"Writes a second that the cluster carries. The scenario 'flood' prints the accepted rate. A cell measures it by default."`
+	IsMatrix        bool           `name:"matrix" help:"Run the cells of the matrix instead of the scenarios."`
+	ConnectionCount int            `name:"connections" default:"512" help:"Connections of a cell's load to each port or proxy."`
+	Phases          []string       `default:"client,node,voter,voters,overload" enum:"client,node,voter,voters,leader-restart,overload" help:"What a cell stalls or restarts, and whether it ends with an overload. The path all-ports does not reconnect after a restart."`
+	Duration        time.Duration  `default:"12s" help:"Length of each disturbance."`
+	IsTraced        bool           `name:"trace" help:"Also print the latencies and the nodes' state in each second."`
 }
 
 func main() {

@@ -108,7 +108,7 @@ func (r *cellRun) connect(c cell) (err error) {
 			}
 		}
 	}
-	r.sendLoad, err = r.newSender(addresses, 512, max(c.kind.startRate/500, 1), c.prepareRequests())
+	r.sendLoad, err = r.newSender(addresses, r.ConnectionCount, max(c.kind.startRate/500, 1), c.prepareRequests())
 	return err
 }
 

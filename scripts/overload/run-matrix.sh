@@ -1,7 +1,7 @@
 #!/bin/bash
 # Usage: run-matrix.sh LEASEKV PATH OUTPUT_DIRECTORY [FLAG...]
 # Runs the cells of one path (port, all-ports, client or proxy), one on every five CPUs, and prints a line for each:
-# cell, capacity, failures in the step, failures after each stall, the highest ratio of their p99 to the steady one,
+# cell, capacity, failures in the first 6 s at 70%, failures after each stall, the highest ratio of their p99 to the steady one,
 # goodput and offered load in percent, uncertain writes, failed probes, and the p99 of the checks in the overload.
 set -euo pipefail
 executable=$1 path=$2 output_directory=$3 source_directory=$(dirname "$0")
@@ -27,7 +27,7 @@ for cell in "${cells[@]}"; do
 		function get_p99(text,  parts) { split(text, parts, "/"); return parts[2] }
 		/: capacity / { capacity = $3 + 0 }
 		$1 == "step:" { step = sum_failures(2) }
-		$1 == "steady:" { steady = get_p99($3) + 1 }
+		$1 == "steady:" { steady = get_p99($3) + 1; step += sum_failures(2) }
 		$1 == "after" { stalls = stalls (stalls == "" ? "" : ",") sum_failures(3); if (get_p99($4) / steady > ratio) ratio = get_p99($4) / steady }
 		$1 == "goodput" { goodput = $2 + 0; offered = $(NF - 3) + 0 }
 		$1 == "overload:" { is_overload = 1; probes = sum_failures(4); checks = get_p99($5) }
