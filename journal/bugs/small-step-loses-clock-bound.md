@@ -11,6 +11,9 @@
 **Fix.** With a measured source, every step widens the bound by twice its size: once for the time before the step, which may be the right one, and once for an overshoot of the daemon's correction.
 After three updates the step is forgotten. Only a bound of over 100 ms counts as none. The alert still reports a step beyond the source's bound.
 
+A tester (a model) found that steps under three updates apart added up for good, so they are now forgotten in generations (`TestRepeatedStepsDoNotAddUp`).
+In 15 steps of 0.6 to 45 ms under a real chronyd, that tester's model of the interval always had the true time; the error reached 85% of the bound.
+
 **Tests.** `TestSmallStepWidensMeasuredBoundUntilItIsMeasured` failed before. The smaller steps of `TestMeasuredClockRecoversAfterStep`, which must lose the bound, are now 50 ms instead of 5.
 
 **Cost.** For three updates, a step within the bound widens the interval by four times its size instead of once.

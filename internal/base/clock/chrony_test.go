@@ -179,6 +179,20 @@ func TestSmallStepWidensMeasuredBoundUntilItIsMeasured(t *testing.T) {
 	}
 }
 
+func TestRepeatedStepsDoNotAddUp(t *testing.T) {
+	fake, reply := startFakeChrony(t, false), buildReply()
+	fake.pollReply(reply)
+	system := newFakeSystem()
+	clock := newClock(Options{Bound: fake.monitor, Logger: fake.monitor.logger}, system)
+	for range 60 {
+		system.wall += int64(time.Millisecond)
+		system.advanceTime(time.Second)
+		require.True(t, clock.Read().Wall.IsBounded())
+		reply.ReferenceNanoseconds++
+		fake.pollReply(reply)
+	}
+}
+
 func FuzzParseTracking(f *testing.F) {
 	seed, _ := binary.Append(nil, binary.BigEndian, buildReply())
 	f.Add(seed)

@@ -64,8 +64,8 @@ type Clock struct {
 	suspendMargin    int64 // maxSuspendError for each suspend, and disruptionMargin for each disruption.
 	resumedAt        Instant
 	isStepped        bool
-	// unmeasuredStepSize is the total size of the steps that a measuredSource has not measured yet.
-	unmeasuredStepSize int64
+	// A measuredSource is measuring steps of the total size measuringStepSize. Those of laterStepSize came meanwhile, and are next.
+	measuringStepSize, laterStepSize int64
 }
 
 // anchor is an immutable checked reading, from which later readings are extrapolated.
@@ -273,18 +273,20 @@ func (c *Clock) getErrorBound(skew, expected skewRange) (bound int64, isBounded 
 	// The daemon would measure a real offset, but cannot see an emulated one.
 	bound += int64(time.Duration(c.offset.Load()).Abs())
 	if stepSize > min(bound, skewTolerance) {
-		source.recordStep()
 		c.trustedSkew = skewRange{low: skew.low - c.suspended, high: skew.high - c.suspended}
-		c.unmeasuredStepSize += stepSize
+		c.laterStepSize += stepSize
 		if stepSize > min(bound, int64(maxMeasuredBound)) {
 			c.reportStep(step, bound, "its bound is wider, or lost, until the clock source has measured it again")
 		}
-	} else if c.unmeasuredStepSize > 0 && source.hasMeasuredStep() {
-		c.unmeasuredStepSize = 0
+	}
+	if c.measuringStepSize == 0 || source.hasMeasuredStep() {
+		if c.measuringStepSize, c.laterStepSize = c.laterStepSize, 0; c.measuringStepSize > 0 {
+			source.recordStep()
+		}
 	}
 	// The time before the steps may be the right one, and the daemon's correction may overshoot by as much.
-	bound += 2 * c.unmeasuredStepSize
-	if isBounded = isKnown && bound <= int64(maxMeasuredBound); isBounded && c.unmeasuredStepSize == 0 {
+	bound += 2 * (c.measuringStepSize + c.laterStepSize)
+	if isBounded = isKnown && bound <= int64(maxMeasuredBound); isBounded && c.measuringStepSize == 0 {
 		c.reportRecovery(bound)
 	}
 	return bound, isBounded
