@@ -14,8 +14,9 @@ const (
 	// minBurstLossCount losses in one acknowledgement indicate an overflowing queue.
 	minBurstLossCount = 4
 	// maxLossesPerSample keeps the end of an outage from counting as a lossy path for minutes.
-	maxLossesPerSample    = 8
-	baseRoundTripLifetime = time.Minute
+	maxLossesPerSample      = 8
+	baseRoundTripLifetime   = time.Minute
+	recentRoundTripInterval = 500 * time.Millisecond
 )
 
 // lossEstimate holds exponentially decaying packet counts for all streams to a peer.
@@ -25,6 +26,9 @@ type lossEstimate struct {
 	isCongestive          bool // The last loss came with a queue.
 	// baseRoundTrip is the lowest in baseRoundTripLifetime. A quiet stream's own minimum takes a queue for a longer route.
 	baseRoundTrip, baseRoundTripAt time.Duration
+	// recentRoundTrips are the lowest samples since intervalStartAt, and of the interval before.
+	recentRoundTrips [2]time.Duration
+	intervalStartAt  time.Duration
 }
 
 // addSample counts the losses at a bottleneck as one, which protects quiet streams and adds little to busy ones.
@@ -39,16 +43,20 @@ func (e *lossEstimate) addSample(now time.Duration, deliveredCount, lostCount in
 	e.updatedAt = now
 }
 
-// classifyLoss uses the mean round trip, because jitter delays single packets too.
+// classifyLoss takes the lowest recent round trip for a queue. Jitter raises that too, but by less than twice the deviation.
 func (e *lossEstimate) classifyLoss(now time.Duration, lostCount int, stream *congestionControl) {
-	if stream.minRoundTrip == 0 {
-		return
-	}
-	if e.baseRoundTrip == 0 || stream.minRoundTrip <= e.baseRoundTrip || now-e.baseRoundTripAt > baseRoundTripLifetime {
-		e.baseRoundTrip, e.baseRoundTripAt = stream.minRoundTrip, now
+	if sample := stream.lastSample; stream.sampledAt == now && sample > 0 {
+		if e.baseRoundTrip == 0 || sample <= e.baseRoundTrip || now-e.baseRoundTripAt > baseRoundTripLifetime {
+			e.baseRoundTrip, e.baseRoundTripAt = sample, now
+		}
+		if e.recentRoundTrips[0] == 0 || now-e.intervalStartAt >= recentRoundTripInterval {
+			e.recentRoundTrips, e.intervalStartAt = [2]time.Duration{sample, e.recentRoundTrips[0]}, now
+		}
+		e.recentRoundTrips[0] = min(e.recentRoundTrips[0], sample)
 	}
 	if lostCount > 0 {
-		e.isCongestive = stream.roundTrip-e.baseRoundTrip >= minQueueDelay
+		queueDelay := min(e.recentRoundTrips[0], e.recentRoundTrips[1]) - e.baseRoundTrip
+		e.isCongestive = queueDelay >= minQueueDelay+min(2*stream.roundTripDeviation, 2*minQueueDelay)
 	}
 }
 

@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -42,6 +43,7 @@ type sharedUplink struct {
 	queue                   []uplinkPacket
 	packetsPerStep          int
 	lossRate                float64
+	jitter                  time.Duration // Of each direction.
 	sentCount, droppedCount int
 }
 
@@ -58,10 +60,16 @@ func newSharedUplink(t *testing.T, packetsPerStep int) *sharedUplink {
 			}
 		}}, MinPacketSize, s)
 		s.peers[1].OpenReceiver(SessionOptions{Output: func(packet []byte) {
-			s.inFlight[0] = append(s.inFlight[0], testPacket{arrivalAt: u.now + s.delay, content: bytes.Clone(packet)})
+			u.transmitPacket(s, 0, bytes.Clone(packet))
 		}}, s)
 	}
 	return u
+}
+
+func (u *sharedUplink) transmitPacket(s *uplinkStream, target int, content []byte) {
+	delay := s.delay + time.Duration(u.random.Float64()*float64(u.jitter))
+	s.inFlight[target] = append(s.inFlight[target], testPacket{arrivalAt: u.now + delay, content: content})
+	slices.SortStableFunc(s.inFlight[target], func(a, b testPacket) int { return cmp.Compare(a.arrivalAt, b.arrivalAt) })
 }
 
 // runFor returns the p99 of the delays that the messages of that time had beyond their path's.
@@ -94,7 +102,7 @@ func (u *sharedUplink) runFor(duration time.Duration) time.Duration {
 		}
 		for count := 0; count < u.packetsPerStep && len(u.queue) > 0; count, u.queue = count+1, u.queue[1:] {
 			if s := u.queue[0].stream; u.random.Float64() >= u.lossRate {
-				s.inFlight[1] = append(s.inFlight[1], testPacket{arrivalAt: u.now + s.delay, content: u.queue[0].content})
+				u.transmitPacket(s, 1, u.queue[0].content)
 			}
 		}
 	}
@@ -122,8 +130,10 @@ func TestCongestionOfUplinkEndsWithItsCause(t *testing.T) {
 }
 
 func TestParityOfManyStreamsHidesRandomLoss(t *testing.T) {
-	u := newSharedUplink(t, 50)
-	u.lossRate = 0.05
-	u.runFor(4 * time.Second)
-	require.Less(t, u.runFor(4*time.Second), 50*time.Millisecond)
+	for _, jitter := range []time.Duration{0, 15 * time.Millisecond, 30 * time.Millisecond} {
+		u := newSharedUplink(t, 50)
+		u.lossRate, u.jitter = 0.05, jitter
+		u.runFor(4 * time.Second)
+		require.Less(t, u.runFor(4*time.Second), jitter+40*time.Millisecond)
+	}
 }
