@@ -34,6 +34,8 @@ type peer struct {
 
 	mutex sync.Mutex
 	links [ChannelCount]link
+	// isFellowVoter is set by a dial for Raft. A node has few such peers, and writes may wait for them, so their dials are not paced.
+	isFellowVoter bool
 	datagramPath
 }
 

@@ -31,7 +31,7 @@ func (l *link) dialStream(route *route, isReplacement bool) (peersocket.Stream, 
 	request.HasSmallSegments = isReplacement || startedAt < p.smallSegmentsUntil || !route.isLocalSite && l.channel != SnapshotChannel
 	if timeout, isAnswering := p.getBlockedDialTimeout(startedAt); isAnswering {
 		request.Timeout = timeout
-	} else {
+	} else if p.isFellowVoter = p.isFellowVoter || l.channel == RaftChannel; !p.isFellowVoter {
 		request.Pacer = &p.dialPacer
 	}
 	p.mutex.Unlock()
