@@ -8,8 +8,8 @@
 
 At version 9 those two checks left a window of 0.5 s, which I took for rare. A second tester (a model) undid 37 to 213 of 300 freezes in each of six runs: the reservation collects the restore's writes, and releases them together with the clients'.
 So `keyspace create` now needs version 10, and a restore names the keyspace as soon as it learns of that version, which its probe asks for every 2 s.
-What remains, by reading, is an `upgrade finish` and a whole creation that both fall between two successful probes of one restore.
+A third tester paused a restore across both steps, and undid 15 to 19 freezes; the command of `ef148fdb` did so at version 10 too. So from version 10 the leader of a regional keyspace refuses an index without a name, which needs no timing.
 
 **Rejected.** Refusing an index above the leader's own needs no new format, but a busy keyspace passes the global index within seconds.
 
-**Tests.** `TestRestoreFailsIfAKeyspaceIsCreatedMeanwhile`, `TestKeyspaceCreationNeedsTheFenceOfRestores`, and the scenario `restore-fence-crosses-a-creation` with the mutation `restore-fence-ignores-keyspace`.
+**Tests.** `TestRestoreFailsIfAKeyspaceIsCreatedMeanwhile`, `TestKeyspaceCreationNeedsTheFenceOfRestores`, and the scenario `restore-fence-crosses-a-creation` with the mutations `restore-fence-ignores-keyspace` and `restore-fence-needs-no-keyspace`.

@@ -268,7 +268,7 @@ func (c *modelCluster) sendSnapshot(snapshot changestream.Snapshot, startIndex u
 
 func (c *modelCluster) executeRequest(request *command.Request) ([]byte, error) {
 	if coverage := c.GetCoverage(); !coverage.HasKey(request.Keys[0]) { // The key's leader is that of another keyspace.
-		if err := request.CheckFenceKeyspace(coverage.Omitted[0].Name); err != nil {
+		if err := request.CheckFenceKeyspace(coverage.Omitted[0].Name, false); err != nil {
 			return command.AppendError(nil, err), nil
 		}
 	}

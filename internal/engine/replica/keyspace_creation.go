@@ -83,9 +83,12 @@ func (e *Engine) hasForeignKey(request *command.Request) bool {
 // refuseForeignKeys replaces the outcome at the leader, so that no such write follows an entry that was proposed after the reservation.
 // The deletion of expired keys creates none, and also has the range's other keys, so it proceeds.
 func (e *Engine) refuseForeignKeys(request *command.Request, outcome *command.Outcome, when *rangelog.Schedule) {
+	keyspace := e.cluster.GetKeyspace(e.GetKeyspace())
+	// The index of a restore that began before the creation of a keyspace is of the global one, also if it does not say so.
+	needsNamedIndex := keyspace != nil && e.cluster.SupportsKeyspaceFence()
 	if e.hasForeignKey(request) && !request.IsExpiry() {
 		*outcome, *when = command.Outcome{Reply: replyKeyspaceChanged}, rangelog.Schedule{}
-	} else if err := request.CheckFenceKeyspace(e.cluster.GetKeyspace(e.GetKeyspace()).GetName()); err != nil {
+	} else if err := request.CheckFenceKeyspace(keyspace.GetName(), needsNamedIndex); err != nil {
 		*outcome, *when = command.Outcome{Reply: command.AppendError(nil, err)}, rangelog.Schedule{}
 	} else if refusal := request.CheckCallKeyspace(e.GetKeyspace()); refusal != nil {
 		*outcome, *when = command.Outcome{Reply: refusal}, rangelog.Schedule{}

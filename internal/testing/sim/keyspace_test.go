@@ -171,11 +171,11 @@ var keyspaceScenarios = []scenario{
 	{"restore-fence-crosses-a-creation", 3, 3, useLaterKeyspace, func(s *simulation) {
 		s.createKeyspace()
 		s.checkWrites()
-		for _, expected := range [][2]string{{topology.GlobalKeyspaceName, "-ERR index is of keyspace"}, {keyspaceName, ":1"}} {
-			request := s.parseSlotCommand("SETIFUNCHANGED", []byte("99999@"+expected[0]), []byte("99999"), []byte("0"), []byte("old"))
+		for _, expected := range [][2]string{{"@" + topology.GlobalKeyspaceName, "-ERR index is of keyspace"}, {"", "-ERR index names no"}, {"@" + keyspaceName, ":1"}} {
+			request := s.parseSlotCommand("SETIFUNCHANGED", []byte("99999"+expected[0]), []byte("99999"), []byte("0"), []byte("old"))
 			reply := s.submitRequest(4, request, command.PipelinedPriority)
 			if s.runUntil(func() bool { return *reply != "" }); !strings.HasPrefix(*reply, expected[1]) {
-				s.failf("restore-fence", "the reply for indexes of keyspace %s is %q, expected %q", expected[0], *reply, expected[1])
+				s.failf("restore-fence", "the reply for the index suffix %q is %q, expected %q", expected[0], *reply, expected[1])
 			}
 		}
 	}},

@@ -63,6 +63,7 @@ var mutations = []mutation{
 	{"keyspace-forwarder-has-no-streams", "engine/replica/settings_confirmation.go", "if e.isKeyspaceServed.Load() &&", "if !e.isOutsideKeyspace() &&"},
 	{"keyspace-unknown-to-holder", "engine/replica/keyspace_creation.go", "s.ranks.receivedRank < e.cluster.MinServingRank", "false"},
 	{"restore-fence-ignores-keyspace", "redis/command/unchanged_keyspace.go", "hasKeyspace && string(named) != name", "hasKeyspace && len(named) == 0"},
+	{"restore-fence-needs-no-keyspace", "redis/command/unchanged_keyspace.go", "!hasKeyspace && isNameRequired", "!hasKeyspace && len(name) == 0"},
 	{"keyspace-reservation-ignored-by-leader", "engine/replica/leader_proposal.go", "e.refuseForeignKeys(request, &outcome, &when)", ""},
 	{"keyspace-forgets-stored-ranges", "engine/replica/keyspace_creation.go", "template.stored, connectShard", "storedRanges{}, connectShard"},
 	{"keyspace-founder-is-any-process", "engine/replica/keyspace_creation.go", "!e.cluster.GetKeyspace(e.GetKeyspace()).HasFounder(e.options.EarlierProcessIDs...)", "e.GetKeyspace() == topology.GlobalKeyspace"},
