@@ -3,8 +3,6 @@ package client
 import (
 	"crypto/rand"
 	"encoding/binary"
-	"slices"
-	"sort"
 	"strconv"
 	"sync"
 	"time"
@@ -57,16 +55,17 @@ func (p *sessionPool) acquireSession(slot routing.Slot, renewalStart time.Time) 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	idle := p.idleByGroup[slot/slotsPerSessionGroup]
-	count := len(idle)
-	if !renewalStart.IsZero() {
-		count = sort.Search(count, func(index int) bool { return idle[index].releasedAt.Sub(renewalStart) > renewalMargin/2 })
-	}
-	if count == 0 {
+	isUsable := func(s *session) bool { return renewalStart.IsZero() || s.releasedAt.Sub(renewalStart) <= renewalMargin/2 }
+	switch lastIndex := len(idle) - 1; {
+	case lastIndex < 0 || !isUsable(idle[0]):
 		return newSession()
+	case isUsable(idle[lastIndex]):
+		p.idleByGroup[slot/slotsPerSessionGroup] = idle[:lastIndex]
+		return idle[lastIndex]
+	default:
+		p.idleByGroup[slot/slotsPerSessionGroup] = idle[1:]
+		return idle[0]
 	}
-	acquired := idle[count-1]
-	p.idleByGroup[slot/slotsPerSessionGroup] = slices.Delete(idle, count-1, count)
-	return acquired
 }
 
 func (p *sessionPool) releaseSession(slot routing.Slot, released *session) {
