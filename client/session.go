@@ -50,7 +50,7 @@ type sessionPool struct {
 
 // acquireSession prefers the session that was used last, so that the records of the others are removed. But a leader takes
 // the deletions before a session's previous call for ones that preceded renewalStart, so that call must have ended before a
-// protected key could expire.
+// protected key could expire. The oldest idle session is then the likeliest.
 func (p *sessionPool) acquireSession(slot routing.Slot, renewalStart time.Time) *session {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

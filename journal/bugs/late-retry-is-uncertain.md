@@ -20,3 +20,6 @@ Three voters on one CPU, at three times their capacity for 20 s (one run each, o
 **Tests.** `TestOrdinaryLatencyWithholdsNoWrite`, `TestWritesThatANodeOnlyRefusesAreNotUncertain` and `TestWriteIsNotSentBehindAReplyThatOutlastsItsDeadline`.
 
 **Cost.** While every link to a node has awaited a reply for over 1.5 s, a write with a shorter timeout is refused, where it might have run and been answered in time. Urgent writes, bulk writes and watched transactions are exempt, and so is a write that is already uncertain.
+
+**Not solved.** A node still answers `UNCERTAIN` to writes that it has started and cannot commit in their 4 s: 2 to 5% of the failures with 2 KiB values, in four runs of the final client.
+Refusing a write that has waited until the last second before its `CLIENT DEADLINE` was built, and changed nothing: 5,361 and 12,842 such replies, against 7,884 and 4,658.
