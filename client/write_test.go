@@ -303,14 +303,15 @@ func TestUnsentCallTakesNoSession(t *testing.T) {
 }
 
 func TestPipelineKeepsTheOrderOfAKeyWhileItLearnsOfItsKeyspace(t *testing.T) {
-	var n *fakeNode
-	n = startFakeNode(t, Options{}, false, func(_ int, attempt string) string {
+	var started atomic.Pointer[fakeNode]
+	n := startFakeNode(t, Options{}, false, func(_ int, attempt string) string {
 		if !strings.HasPrefix(attempt, "COMMAND") {
 			return "*2\r\n+OK\r\n:1\r\n"
 		}
-		n.learnKeyspace()
+		started.Load().learnKeyspace()
 		return "*1\r\n*6\r\n+persist\r\n:2\r\n*1\r\n+write\r\n:1\r\n:1\r\n:1\r\n"
 	})
+	started.Store(n)
 	_, err := n.client.RunPipeline(t.Context(), NewSet("eu:k", []byte("1"), 0), NewCommand("PERSIST", "eu:k"))
 	require.NoError(t, err)
 	attempt := <-n.attempts
@@ -321,11 +322,12 @@ func TestPipelineKeepsTheOrderOfAKeyWhileItLearnsOfItsKeyspace(t *testing.T) {
 }
 
 func TestLaterBatchOfAPipelineUsesANewKeyspace(t *testing.T) {
-	var n *fakeNode
-	n = startFakeNode(t, Options{}, false, func(int, string) string {
-		n.learnKeyspace()
+	var started atomic.Pointer[fakeNode]
+	n := startFakeNode(t, Options{}, false, func(int, string) string {
+		started.Load().learnKeyspace()
 		return "+OK\r\n"
 	})
+	started.Store(n)
 	_, err := n.client.RunPipeline(t.Context(), NewSet("{k}", make([]byte, maxBatchSize), 0), NewSet("eu:{k}", nil, 0), NewSet("{k}", nil, 0))
 	require.NoError(t, err)
 	<-n.attempts

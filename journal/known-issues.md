@@ -29,5 +29,5 @@
 | [`full-index-refuses-overwrites`](bugs/full-index-refuses-overwrites.md) | `TestFullIndexRefusesNoOverwrite` | Attempt failed |  |
 | [`timeout-waits-for-silent-node`](bugs/changes-timeout-ends-late.md) | `TestReadFromSilentNodeEndsAtTimeout` | Attempt failed | Fixed for the start and for `export` |
 | [`proxy-discards-large-replies`](bugs/proxy-discards-large-replies.md) | `TestLargeReadsBetweenWritesOfTheirSlotSucceed` | Attempt failed | Partly fixed |
-| [`proxy-large-reads-exceed-answer-timeout`](bugs/concurrent-large-reads-time-out.md) | `TestReadsBehindASlowTransferOfLargeRepliesWaitForIt` | Argued only | The alternative is the refusal that this wait replaced |
+| [`proxy-large-reads-exceed-answer-timeout`](bugs/concurrent-large-reads-time-out.md) | `TestReadsBehindASlowTransferOfLargeRepliesWaitForIt` | Argued only | Replies keep their order, so the alternative is the refusal that this wait replaced |
 | [`copy-of-running-voter-fails`](bugs/copy-of-running-voter-fails.md) | `TestCopySucceedsDuringStampRenewal` | Attempt failed | Three forms, in a prototype outside the product |

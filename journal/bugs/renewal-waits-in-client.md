@@ -26,3 +26,4 @@ dropped the time for which the node had held the write. The voter now adds that 
 
 **Cost.** At most one more command for each such write. A conditional write of a recently deleted key is refused if it has waited for over 1 s during a change of leader; for the Go client that took 5 s.
 Through the proxy, that holds for any absent key of a range that has purged a tombstone, as after such a wait at a node.
+In an overload, a session stays unused for as long as calls wait, so a range has more records. On one key, goodput was 127 to 173% of a reference rate with that rule, and 119 to 220% without (three noisy runs each).

@@ -195,12 +195,13 @@ func TestStalledNodeGetsABoundedNumberOfWritesOfOneSlot(t *testing.T) {
 func TestWritesThatANodeOnlyRefusesAreNotUncertain(t *testing.T) {
 	const refusalDelay = 300 * time.Millisecond
 	stalltest.Run(t, func(t testing.TB) {
-		writer := startWriter(t, routingtest.StartCluster(t, func(routingtest.Request) string {
+		cluster := routingtest.StartCluster(t, func(routingtest.Request) string {
 			time.Sleep(refusalDelay)
 			return "-TRYAGAIN\r\n"
-		}, "a-0"), time.Hour)
+		}, "a-0")
 		var writes []*testWrite
 		for index := range maxWriteLinkCount {
+			writer := startWriter(t, cluster, time.Hour) // On a shared link, the fake node would add up the delays.
 			writes = append(writes, startWrite(writer, ResendNever, Write{Deadline: time.Now().Add(time.Second + time.Duration(index)*refusalDelay/10)}))
 		}
 		for _, write := range writes {
