@@ -55,7 +55,9 @@ func (p *sessionPool) acquireSession(slot routing.Slot, renewalStart time.Time) 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	idle := p.idleByGroup[slot/slotsPerSessionGroup]
-	isUsable := func(s *session) bool { return renewalStart.IsZero() || s.releasedAt.Sub(renewalStart) <= renewalMargin/2 }
+	isUsable := func(s *session) bool {
+		return renewalStart.IsZero() || s.releasedAt.Sub(renewalStart) <= renewalMargin/2
+	}
 	switch lastIndex := len(idle) - 1; {
 	case lastIndex < 0 || !isUsable(idle[0]):
 		return newSession()
