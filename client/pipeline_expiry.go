@@ -15,6 +15,9 @@ import (
 // So a long pipeline reads the expiration times of its keys, and only a batch that needs the protection reports the age.
 const (
 	renewalMargin = time.Second
+	// A read that ends after maxExpiryReadAge may have missed the expiry of a key that is protected under any fault, and proves nothing.
+	// An earlier one is trusted, or a large pipeline could not write its recently deleted keys.
+	maxExpiryReadAge = renewalMargin + protocol.AnswerTimeout
 	// maxUncheckedAge is the age below which a batch always reports it. A leader remembers for that long which keys have expired.
 	maxUncheckedAge = protocol.AnswerTimeout
 	// expiryReadDelay precedes the expiry of every protected key.
@@ -54,12 +57,12 @@ func (c *Client) readExpiries(ctx context.Context, startedAt time.Time, commands
 	}
 	readAt := time.Now()
 	results, _ := c.RunPipeline(ctx, reads...) // The results have the errors.
-	remainingMargin := renewalMargin - time.Since(startedAt)
+	age := time.Since(startedAt)
 	for index, result := range results {
 		switch key := reads[index].keys[0]; {
-		case result.Err != nil || result.Integer == -2 && remainingMargin <= 0:
+		case result.Err != nil || age >= maxExpiryReadAge:
 			expiries[key] = startedAt
-		case result.Integer >= max(remainingMargin.Milliseconds(), 0):
+		case result.Integer >= max((renewalMargin-age).Milliseconds(), 0):
 			expiries[key] = readAt.Add(time.Duration(min(result.Integer, time.Duration(1<<62).Milliseconds())) * time.Millisecond)
 		}
 	}

@@ -123,26 +123,33 @@ func TestPipelineWithoutRecordRepeatsNoKeyInATransaction(t *testing.T) {
 }
 
 func TestLateBatchReportsAgeOfPipelineOnlyForExpiringKey(t *testing.T) {
-	for timeToLive, isExpected := range map[string]bool{":1000": true, ":-2": true, "-NOPERM": true, ":-1": false, ":60000": false} {
+	for timeToLive, isExpected := range map[string]bool{":1000": true, ":-2": false, "-NOPERM": true, ":-1": false, ":60000": false} {
 		n := startFakeNode(t, Options{}, false, func(_ int, attempt string) string {
 			if strings.HasPrefix(attempt, "PTTL") {
 				return timeToLive + "\r\n"
 			}
 			return "*1\r\n:1\r\n"
 		})
-		persist := newKeyCommand(kindWrite, "PERSIST", "k")
+		persist, longAgo := newKeyCommand(kindWrite, "PERSIST", "k"), time.Now().Add(-100*time.Second)
+		expiry, stop := n.client.watchExpiries(t.Context(), time.Now().Add(-renewalMargin), []Command{persist})
+		expiry.getExpiries()
+		stop()
+		expiry.startedAt = longAgo
+		require.Equal(t, isExpected, expiry.startBatch([]Command{persist}, []int{0}).Equal(longAgo), timeToLive)
+
+		receiveWrite := func() (attempt string) {
+			for attempt = <-n.attempts; strings.HasPrefix(attempt, "PTTL"); {
+				attempt = <-n.attempts
+			}
+			return attempt
+		}
 		_, err := n.client.RunCommand(t.Context(), persist)
 		require.NoError(t, err)
-		sessionID := strings.Fields(<-n.attempts)[3]
-		_, err = n.client.runPipeline(t.Context(), time.Now().Add(-100*time.Second), []Command{persist})
+		sessionID := strings.Fields(receiveWrite())[3]
+		_, err = n.client.runPipeline(t.Context(), longAgo, []Command{persist})
 		require.NoError(t, err)
-		attempt := <-n.attempts
-		for strings.HasPrefix(attempt, "PTTL") {
-			attempt = <-n.attempts
-		}
-		start := n.lastStart.Load()
-		require.Equal(t, isExpected, !start.IsZero() && time.Since(*start) >= 100*time.Second, "%s: %v", timeToLive, start)
-		require.Equal(t, isExpected, !strings.Contains(attempt, sessionID), "%s: %s", timeToLive, attempt)
+		require.NotContains(t, receiveWrite(), sessionID, "a late read of %s proves nothing", timeToLive)
+		require.WithinRange(t, *n.lastStart.Load(), longAgo.Add(-time.Hour), longAgo, timeToLive)
 	}
 }
 

@@ -9,6 +9,12 @@
 | Argued only | Designs were rejected without being built |
 | No attempt | Nothing was built for what remains |
 
+## Renewals
+
+| Issue and journal file | Expected failure | State | Note |
+|---|---|---|---|
+| [`late-renewal-finds-recreated-key`](bugs/late-renewal-finds-recreated-key.md) | `TestLateRenewalIsRefusedAfterItsKeyIsCreatedAgain` | Argued only | Partly fixed |
+
 ## Outages
 
 | Issue and journal file | Expected failure | State | Note |

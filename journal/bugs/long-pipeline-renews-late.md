@@ -11,4 +11,5 @@ Such a batch has a session that has been idle since the start, because the leade
 **Test.** `TestLateBatchReportsAgeOfPipelineOnlyForExpiringKey`. It fails if `startBatch` returns the batch's own start, as before the fix.
 
 **Cost.** One local read for each such key, in a pipeline of over 0.5 s outside bulk mode. The refusal concerns the whole batch. An expiration time that is set over 0.5 s after the start has only the protection of its batch, once the pipeline is 4 s old.
-If the reads end over 1 s after the start, every absent key counts as one that may have expired.
+If the reads end over 5 s after the start, every key counts as one that may have expired. A limit of 1 s was tried, to protect every renewal with 1 s to spare.
+An independent tester showed that a pipeline which created 390,000 deleted keys again then had half of them refused.

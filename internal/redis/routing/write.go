@@ -206,7 +206,7 @@ func (w *Writer) handleReply(a *writeAttempt, source *Node, reply []byte) {
 	if outcome == protocol.Uncertain || outcome.IsTransient() {
 		// A node sends UNCERTAIN only after the deadline of each copy of the write, so there is none to wait for.
 		write.lastFailure, write.mayHaveRun = source.describeFailure(decodeError(reply)), write.mayHaveRun || outcome == protocol.Uncertain
-		if outcome == protocol.Uncertain && a.ResendRule == ResendNever || write.Reservation != nil || !write.mayHaveRun && string(reply) == protocol.ReplyLateRenewal {
+		if outcome == protocol.Uncertain && a.ResendRule == ResendNever || write.Reservation != nil || string(reply) == protocol.ReplyLateRenewal {
 			write.stopAttempts(write.lastFailure)
 		} else if outcome != protocol.Unavailable {
 			w.recordRefusal(a, readClock())

@@ -89,6 +89,15 @@ func TestLateRenewalIsNotResent(t *testing.T) {
 	require.ErrorIs(t, <-startWrite(writer, ResendRecorded, Write{}).done, ErrRefused)
 }
 
+func TestLateRenewalIsNotResentAfterAnUncertainAttempt(t *testing.T) {
+	replies := make(chan string, 3)
+	replies <- routingtest.CloseConnection
+	replies <- protocol.ReplyLateRenewal
+	replies <- ":1\r\n" // The leader has forgotten the expiry, and another client has created the key again.
+	writer := startWriter(t, routingtest.StartCluster(t, func(routingtest.Request) string { return <-replies }, "a-0"), testAttemptLifetime)
+	require.ErrorIs(t, <-startWrite(writer, ResendRecorded, Write{}).done, ErrUncertain)
+}
+
 func TestStoppedWriteEndsAfterTheDeadlineAtItsNode(t *testing.T) {
 	deadlines := make(chan time.Time, 1)
 	writer := startWriter(t, routingtest.StartCluster(t, func(request routingtest.Request) string {

@@ -11,6 +11,8 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 // A renewal assumes that its origin runs and reaches the voters. Otherwise its key may be sealed first, and the reply
@@ -122,4 +124,20 @@ func TestRenewalFiveSecondsEarlyFindsItsKeyOrFails(t *testing.T) {
 		assert.Positive(t, successCount)
 		assert.Less(t, successCount, len(durations))
 	}
+}
+
+func TestLateRenewalIsRefusedAfterItsKeyIsCreatedAgain(t *testing.T) {
+	t.Parallel()
+	var reply *string
+	requireNoViolation(t, useScheduledWrites, func(s *simulation) {
+		s.runUntilLockMargin(3 * time.Second)
+		startedAt := s.getNode(4).process.ReadFast().Elapsed
+		s.runFor(4 * time.Second)
+		s.requireRawReplies([]*string{s.submitLine(1, command.UnpipelinedPriority, "SET lock next NX PX 60000")}, "+OK\r\n")
+		s.runFor(10 * time.Second)
+		reply = s.submitAttempt("late", 1, startedAt, "PEXPIRE lock 60000")
+		s.runFor(answerTimeout)
+	})
+	require.Contains(t, []string{protocol.ReplyLateRenewal, "*1\r\n:1\r\n"}, *reply)
+	assert.Equal(knownissue.ExpectFailure(t, "late-renewal-finds-recreated-key"), protocol.ReplyLateRenewal, *reply)
 }
