@@ -34,6 +34,11 @@ const (
 	minBatchSize         = 2 << 20
 	batchPeriod          = 5 * time.Millisecond
 	bulkPriorityDuration = time.Second
+	// A connection is a multiplexer for multiplexerDuration after minMultiplexedCount periods in a row, in each of which it has
+	// added under maxMultiplexedSize bytes to unanswered requests.
+	minMultiplexedCount = 32
+	maxMultiplexedSize  = 64 << 10
+	multiplexerDuration = 30 * time.Second
 	// retryDelay is the pause before a refused write is submitted again, and between two checks of the memory budget.
 	retryDelay = 50 * time.Millisecond
 )
@@ -88,10 +93,10 @@ func (p *pipeline) waitForCapacity() (hasWaited bool) {
 	return p.isBusy.Load() && p.waitUntil(p.hasCapacity)
 }
 
-// isSendingBatches is false for a client that states deadlines. It multiplexes callers, whose requests also arrive at once
+// isSendingBatches is false for a multiplexer, which includes any client that states deadlines. Its callers' requests also arrive at once
 // after a stall. A lower priority would make them fail, and their resends would look like the next batch.
 func (p *pipeline) isSendingBatches() bool {
-	return !p.hasClientDeadline && (p.batches.isActive() || p.memorySize >= minBatchSize)
+	return !p.hasClientDeadline && !p.batches.isMultiplexer() && (p.batches.isActive() || p.memorySize >= minBatchSize)
 }
 
 // getPriority returns the priority of the next request to slot.
@@ -125,16 +130,31 @@ func (p *pipeline) getSubmissionPriority(t *task) command.Priority {
 // requests arrive one by one however deep its pipeline is.
 type batchDetector struct {
 	periodStartedAt, lastBatchAt time.Time
-	requestCount                 int
+	requestCount, requestSize    int // In the current period.
+	// multiplexedCount counts the periods since the last one that does not fit a multiplexer.
+	multiplexedCount  int
+	lastMultiplexedAt time.Time
 }
 
-func (d *batchDetector) addRequests(count int, receivedAt time.Time) {
+// addRequests takes isMultiplexed if the requests follow unanswered ones, and no backpressure has paced them.
+func (d *batchDetector) addRequests(count, size int, receivedAt time.Time, isMultiplexed bool) {
 	if receivedAt.Sub(d.periodStartedAt) > batchPeriod {
-		d.periodStartedAt, d.requestCount = receivedAt, 0
+		d.periodStartedAt, d.requestCount, d.requestSize = receivedAt, 0, 0
+		if d.multiplexedCount++; isMultiplexed && d.multiplexedCount > minMultiplexedCount {
+			d.lastMultiplexedAt = receivedAt
+		}
 	}
-	if d.requestCount += count; d.requestCount >= minBatchCount {
+	d.requestCount, d.requestSize = d.requestCount+count, d.requestSize+size
+	if d.requestCount >= minBatchCount && !d.isMultiplexer() {
 		d.lastBatchAt = receivedAt
 	}
+	if !isMultiplexed || d.requestCount >= minBatchCount || d.requestSize >= maxMultiplexedSize {
+		d.multiplexedCount = 0
+	}
+}
+
+func (d *batchDetector) isMultiplexer() bool {
+	return !d.lastMultiplexedAt.IsZero() && d.periodStartedAt.Sub(d.lastMultiplexedAt) < multiplexerDuration
 }
 
 func (d *batchDetector) isActive() bool {

@@ -248,16 +248,38 @@ func TestOnlyBatchesGetBulkPriority(t *testing.T) {
 	sendEvenly := func(count int) {
 		for range count {
 			now = now.Add(500 * time.Microsecond)
-			detector.addRequests(1, now)
+			detector.addRequests(1, 100, now, false)
 		}
 	}
 	sendEvenly(4000)
 	require.False(t, detector.isActive())
-	detector.addRequests(minBatchCount, now)
+	detector.addRequests(minBatchCount, 100, now, false)
 	sendEvenly(1000)
 	require.True(t, detector.isActive())
 	sendEvenly(1100)
 	require.False(t, detector.isActive())
+}
+
+func TestBacklogOfAMultiplexerIsNoBatch(t *testing.T) {
+	for name, test := range map[string]struct {
+		size                              int
+		isMultiplexed, expectsMultiplexer bool
+	}{
+		"single callers": {2048, true, true},
+		"paced input":    {2048, false, false},
+		"large values":   {maxMultiplexedSize, true, false},
+	} {
+		p, now := &pipeline{memorySize: minBatchSize}, time.Unix(1, 0)
+		for range 500 {
+			now = now.Add(time.Millisecond)
+			p.batches.addRequests(1, test.size, now, test.isMultiplexed)
+		}
+		require.Equal(t, !test.expectsMultiplexer, p.isSendingBatches(), name)
+		p.batches.addRequests(10*minBatchCount, test.size, now.Add(3*time.Second), false)
+		require.Equal(t, !test.expectsMultiplexer, p.isSendingBatches(), "%s after a stall", name)
+		p.batches.addRequests(10*minBatchCount, test.size, now.Add(multiplexerDuration), false)
+		require.True(t, p.isSendingBatches(), "%s after multiplexerDuration", name)
+	}
 }
 
 func TestBulkWriteOutlastsTheAnswerTimeout(t *testing.T) {

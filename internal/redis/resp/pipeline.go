@@ -152,7 +152,8 @@ func (p *pipeline) enqueueRequests(pending *pendingReply, requests []*command.Re
 		p.resends.addReply(pending, !requests[0].IsReadOnly)
 	}
 	p.hasClientDeadline = p.clientDeadline != 0
-	p.batches.addRequests(len(requests), pending.receivedAt)
+	isMultiplexed := p.submittedCount > 0 && pending.receivedAt.Sub(p.socket.arrivals.GetArrivalTime()) < sampleInterval
+	p.batches.addRequests(len(requests), requests[0].GetSize(), pending.receivedAt, isMultiplexed)
 	p.appendPending(pending)
 	p.enterBulkWindow(pending, requests[0], arguments)
 	if isLate {
