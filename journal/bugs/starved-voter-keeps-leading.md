@@ -46,15 +46,3 @@ Stalls also count as an overload, in which the writes that have waited for an el
 | They always get the shorter lead | 2,005 to 2,322 | 2,176 to 2,638 |
 
 None comes near 1.5 s, so the last three were not kept. [Shorter timeouts](../stall-amplification.md#what-failed) had failed earlier.
-
-## Elections in an overload of starved voters
-
-`TestOverloadOfStarvedVotersDelaysFewReads` requires a read p99 below 250 ms, which 10 of the first 16 seeds meet, with and without the fix above. In some of the others a range has an election every 2 to 3 s,
-because votes, reports and a winner's first append wait a second or more on the Raft channel. But seed 6 has 453 ms with a single election, mostly from a late feed. None of these was kept:
-
-| Attempt | Seeds below 250 ms | Elections in the two seeds with most (80 and 93 before) | Failed reads (none before) |
-|---|---|---|---|
-| No rebalancing to a voter with much more steal | 10 | 74, 79 | 5 |
-| Nor any while writes queue between the voters | 11 | 74, 71 | 5 |
-| Instead, a voter that has heard of the winner on the lease channel waits for its first append | 9 | 87, 83 | 4 |
-| Also, in an overload, every voter that reaches the leader waits before it campaigns | 9 | 75, 56 | 1 |

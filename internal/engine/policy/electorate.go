@@ -81,7 +81,7 @@ type Electorate struct {
 	HasWaitingWrites bool
 	// HasJustReconnected is set until this voter can have heard of a candidacy that began while it was cut off.
 	HasJustReconnected bool
-	// MayHaveStaleReports is set if this voter reaches the leader, and its own stalls may have delayed the reports against it.
+	// MayHaveStaleReports is set if this voter reaches the leader, and its own stalls or an overload may have delayed the reports against it.
 	MayHaveStaleReports bool
 }
 

@@ -114,3 +114,8 @@ func (e *Engine) isImpairmentCommon() bool {
 func (e *Engine) isSheddingWrites() bool {
 	return e.isStarved() && e.congestionMonitor.load.IsSaturated() && e.slowNode.lastLateReleaseAt >= e.lastTickAt
 }
+
+// areReleasesLate reports whether this leader's entries have recently taken most of a candidacy. Votes would take at least as long.
+func (e *Engine) areReleasesLate() bool {
+	return e.slowNode.lastLateReleaseAt != 0 && e.clock.now.Sub(e.slowNode.lastLateReleaseAt) < e.timing.Period
+}

@@ -130,6 +130,14 @@ func (v *voter) hasWorkingLeader() bool {
 	return !slices.ContainsFunc(v.appliedVoters, hasLostLeader) || rangelog.IsQuorum(v.appliedVoters, isSupporter) && !v.leaderPeer.health.isFaulty()
 }
 
+// isFirstAppendQueued reports whether only a lease stream has named the winner of this term, and an overload explains that.
+// This voter's reports or candidacy would unseat it.
+func (v *voter) isFirstAppendQueued() bool {
+	r, e := v.replica, v.replica.engine
+	return v.leaderPeer == nil && r.leaderTerm == v.getTerm() && r.leaderHint != e.self && r.isCoveredBy(r.leaderHint) && v.findReport(r.leaderHint.id) == nil &&
+		e.isOverloadRecent() && e.clock.now.Sub(v.election.termStartedAt) < 2*e.timing.Period
+}
+
 // isCutOffFromLeader reports whether the range has a leader that this voter cannot reach.
 func (v *voter) isCutOffFromLeader() bool {
 	hint := v.replica.leaderHint
@@ -203,6 +211,9 @@ func (v *voter) advanceElection() (isActive bool) {
 	if v.hasWorkingLeader() && e.options.PolicyOverride.ApplyToChoice(true) {
 		v.election.machine.ObserveLeader()
 		return len(v.election.reports)+len(v.election.deferredAppends) > 0
+	}
+	if v.isFirstAppendQueued() {
+		return true
 	}
 	if v.election.machine.GetState() == policy.Following && !v.enterElection() {
 		return len(v.election.deferredAppends) > 0

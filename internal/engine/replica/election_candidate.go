@@ -96,7 +96,7 @@ func (v *voter) buildElectorate() policy.Electorate {
 	return policy.Electorate{
 		Voters: e.elections.electorateScratch, SelfIndex: slices.Index(v.appliedVoters, e.self.id), HasWaitingWrites: len(v.proposals) > 0,
 		HasJustReconnected:  e.healthMonitor.lastIsolatedAt != 0 && e.clock.now.Sub(e.healthMonitor.lastIsolatedAt) < e.leases.maxRoundTrip+e.timing.GetRenewalInterval(),
-		MayHaveStaleReports: e.slowNode.isSlowVoter && v.reachesLeader(),
+		MayHaveStaleReports: (e.slowNode.isSlowVoter || e.isOverloadRecent()) && v.reachesLeader(),
 	}
 }
 

@@ -291,7 +291,7 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 			return // The voters would ignore its vote requests.
 		}
 		holder := r.findSubscriber(p.id)
-		isStable := ownHealth >= impaired || e.clock.now.Sub(p.stableSince) > 3*e.timing.Period && e.clock.now.Sub(v.leader.electedAt) > e.timing.Period
+		isStable := ownHealth >= impaired || e.clock.now.Sub(p.stableSince) > 3*e.timing.Period && e.clock.now.Sub(v.leader.electedAt) > e.timing.Period && !e.areReleasesLate()
 		hasLog := progress.IsReplicating && progress.NextIndex > v.log.GetLastIndex()
 		isEligible := isStable && hasLog && holder != nil && holder.flags&message.IsLoadedFlag != 0
 		if isEligible && v.getPrecedence(p.id, candidateHealth).IsBefore(v.getPrecedence(best.id, bestHealth)) {

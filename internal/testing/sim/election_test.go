@@ -97,3 +97,18 @@ func TestElectionWaitsForSlowSyncs(t *testing.T) {
 		}
 	}
 }
+
+// A vote would take longer than a candidacy, so a transfer to the preferred voter would leave the range without a leader.
+func TestNoRebalancingWhileRaftMessagesQueue(t *testing.T) {
+	t.Parallel()
+	requireNoViolation(t, useSites(3, 0), func(s *simulation) {
+		startTimingRun(s, 100*time.Millisecond)
+		s.restartNode(s.getNode(1), s.leasePeriod)
+		s.runFor(2 * s.leasePeriod)
+		s.addLinkFault(8*s.leasePeriod, linkFault{delay: s.leasePeriod * 2 / 5, isAffected: func(_, _ *node, channel transport.Channel) bool { return channel == transport.RaftChannel }})
+		electionCount := countElections(s)
+		s.runFor(7 * s.leasePeriod)
+		assert.Equal(t, electionCount, countElections(s))
+		s.runUntil(func() bool { return isLeader(s.getNode(1)) })
+	})
+}
