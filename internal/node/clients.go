@@ -44,7 +44,7 @@ func (s *server) createClientServer() (func() error, error) {
 		options.CheckUsersConfirmed = s.checkUsersConfirmed
 	}
 	options.PrefetchKeys, options.GetUrgentKeys, options.AuditLog = s.prefetchKeys, s.getUrgentKeys, &s.auditLog
-	options.CheckAdmission = s.checkAdmission
+	options.CheckAdmission, options.GetStoredSize = s.checkAdmission, s.getStoredSize
 	if s.clients, err = resp.NewServer(s, options); err != nil {
 		return nil, err
 	}
@@ -98,6 +98,14 @@ func (s *server) prefetchKeys(slots []topology.Slot, keys, values [][]byte) {
 	engines.PrefetchViewPointers(rangeIDs)
 	s.store.PrefetchKeys(rangeIDs, keys, values)
 	engines.PrefetchViews(rangeIDs)
+}
+
+func (s *server) getStoredSize(keys [][]byte) (size int) {
+	cluster := s.GetCluster()
+	for _, key := range keys {
+		size += s.store.GetRecordSize(cluster.LocateKey(key), key)
+	}
+	return size
 }
 
 func (s *server) serveClients() (func() error, error) {

@@ -39,6 +39,7 @@ type workspace struct {
 	// replyOffset is where the reply of the current command starts in output.
 	replyOffset int
 	values      []byte
+	permitSize  int64 // Of values, in Server.largeReadPermits.
 	tlsRecords  []byte
 	records     [maxPooledKeyCount]storage.Record
 	// argumentArray backs parser.Arguments for all but long commands.

@@ -51,8 +51,7 @@ func (c *connection) resumeDelayedRead() {
 		return
 	}
 	c.delayedRead = delayedRead{}
-	c.limitImmediateReply()
-	c.guardImmediateReply(read.arguments[0])
+	c.finishCommand(read.arguments[0])
 	c.sendOutput()
 	duration := time.Since(c.receivedAt)
 	if c.server.options.RecordDelayedRead != nil {

@@ -50,20 +50,8 @@ func (c *connection) executeCommand(arguments [][]byte) {
 	isWatched := c.transaction != nil && (len(c.watchSet.watches) > 0 || c.watchSet.hasFailed)
 	if err := c.dispatchCommand(arguments); err != nil {
 		c.replyWithError(arguments[0], err, isWatched)
-	} else {
-		c.limitImmediateReply()
 	}
-	c.guardImmediateReply(arguments[0])
-}
-
-// limitImmediateReply may discard the current reply. Only commands without effect have large ones.
-func (c *connection) limitImmediateReply() {
-	if size := len(c.output) - c.replyOffset; size > outputBatchSize {
-		c.socket.LeaveLoop()
-		if err := c.server.memory.checkMemoryLimit(size, 0); err != nil {
-			c.output = append(c.output[:c.replyOffset], encodeDiscardedReply(true, err)...)
-		}
-	}
+	c.finishCommand(arguments[0])
 }
 
 func (c *connection) replyWithError(commandName []byte, err error, isInWatchedTransaction bool) {
@@ -144,6 +132,7 @@ func isNonBlocking(spec *command.Spec, arguments [][]byte) bool {
 }
 
 func (c *connection) submitCommand(spec *command.Spec, arguments [][]byte) error {
+	c.finishRead()
 	request, err := command.Parse(c.protocol, arguments)
 	if errors.Is(err, command.ErrCrossSlot) && spec.Flags&command.FlagSplit != 0 {
 		return c.submitPerSlot(spec, arguments)

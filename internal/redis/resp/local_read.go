@@ -45,7 +45,7 @@ func (c *connection) readLocally(spec *command.Spec, compiled *script.Script, ar
 			return false
 		}
 		var err error
-		if now, isServed, err = c.readRecords(slot, keys[start:end], records[start:end]); err != nil {
+		if now, isServed, err = c.readRecords(slot, keys[start:end], records[start:end], keys); err != nil {
 			c.replyWithError(arguments[0], err, false)
 			return true
 		} else if !isServed {
@@ -91,7 +91,8 @@ func (c *connection) evaluateLocally(request *command.Request) []byte {
 	}
 	records := slices.Grow(c.records[:0], len(request.Keys))[:len(request.Keys)]
 	c.values = c.values[:0]
-	now, isServed, _ := c.readRecords(request.Slot, request.Keys, records) // After a timeout the pipeline answers at once.
+	defer c.finishRead()
+	now, isServed, _ := c.readRecords(request.Slot, request.Keys, records, request.Keys) // After a timeout the pipeline answers at once.
 	if !isServed || request.WatchesExpiredKey(records) || request.MayRepeatLargeValue(records) {
 		return nil
 	}
@@ -104,11 +105,20 @@ func (c *connection) evaluateLocally(request *command.Request) []byte {
 }
 
 // readRecords is Backend.ReadLocal into c.values. It waits for the disk until the current command's deadline.
-func (c *connection) readRecords(slot topology.Slot, keys [][]byte, records []storage.Record) (now clock.Interval, isServed bool, _ error) {
+// It may acquire a permit for commandKeys, which include keys. The caller releases that.
+func (c *connection) readRecords(slot topology.Slot, keys [][]byte, records []storage.Record, commandKeys [][]byte) (now clock.Interval, isServed bool, _ error) {
 	now, isServed, needsDisk := c.pipeline.readCached(slot, keys, records, &c.values)
 	if !needsDisk || c.refusesWaitingReads {
 		return now, isServed, nil
 	}
 	c.socket.LeaveLoop()
-	return c.server.diskReader.readBefore(c.computeDeadline(false).answerAt, slot, keys, records, &c.values)
+	deadline := c.computeDeadline(false).answerAt
+	if c.permitSize == 0 && c.server.getPermitSize(keys) > 0 {
+		size := max(c.server.getPermitSize(commandKeys), minLargeReadSize)
+		if err := c.server.acquirePermit(deadline, size); err != nil {
+			return now, false, err
+		}
+		c.permitSize = size
+	}
+	return c.server.diskReader.readBefore(deadline, slot, keys, records, &c.values)
 }

@@ -82,6 +82,8 @@ type Options struct {
 	PrefetchKeys func(slots []topology.Slot, keys, values [][]byte)
 	// CheckAdmission, if not nil, returns the refusal of a write that has waited inputDelay in its socket, or nil. It does not block.
 	CheckAdmission func(request *command.Request, inputDelay time.Duration) error
+	// GetStoredSize, if not nil, returns the size of the records of keys on the disk. It does not block.
+	GetStoredSize func(keys [][]byte) int
 	// Logger receives the audit records. It defaults to slog.Default.
 	Logger *slog.Logger
 	// AuditLog defaults to a new one.
@@ -153,6 +155,10 @@ type Server struct {
 	diskReader  *diskReader
 	// yieldTokens bounds the runnable goroutines of connections that have a backlog of input.
 	yieldTokens chan struct{}
+	// largeReadPermits counts bytes. See newLargeReadPermits.
+	largeReadPermits *semaphore.Weighted
+	// connectionCount is the length of connections, for readers without the mutex.
+	connectionCount atomic.Int32
 	// These count the connections that have queued writes, and waiting reads.
 	writerCount, readerCount atomic.Int32
 	// connectionGroup counts the goroutines of connections and listeners. It is incremented under mutex, before shutdown.
@@ -201,6 +207,7 @@ func NewServer(backend Backend, options Options) (*Server, error) {
 		scopes:       scopeTracker{nodeID: options.NodeID, getSlotMap: backend.GetSlotMap},
 		connections:  make(map[*connection]struct{}),
 	}
+	server.largeReadPermits = newLargeReadPermits(options.MaxTotalMemory)
 	server.scripts.Cache.MemoryBytes = options.MaxTotalMemory / 4
 	server.scopes.savedTags, server.scopes.hashesByTag = options.CursorTags, maps.Clone(options.CursorTags)
 	for _, index := range options.FormerRanges {
@@ -261,6 +268,7 @@ func (s *Server) admitConnection(transport *eventloop.Socket, kind ClientKind) {
 		client := newConnection(s, transport, s.lastConnectionID)
 		client.clientKind = kind
 		s.connections[client] = struct{}{}
+		s.connectionCount.Add(1)
 		s.connectionGroup.Go(client.serve)
 		return
 	}
@@ -289,6 +297,7 @@ func (s *Server) removeConnection(client *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.connections, client)
+	s.connectionCount.Add(-1)
 	s.closedLocalReadCount += client.pipeline.localReadCount.Load()
 }
 

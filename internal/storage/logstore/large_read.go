@@ -3,6 +3,8 @@ package logstore
 import (
 	"slices"
 	"sync"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 const largeRecordBytes = 64 << 10
@@ -18,4 +20,12 @@ func growForLargeRecord(buffer []byte, size int) []byte {
 	largeAllocationMutex.Lock()
 	defer largeAllocationMutex.Unlock()
 	return slices.Grow(buffer, size)
+}
+
+// GetRecordSize returns the size of the record of key on the disk, or zero. It reads only the index.
+func (s *Store) GetRecordSize(rangeID topology.RangeID, key []byte) int {
+	if source, holder, _ := s.findRecord(rangeID, s.getFingerprint(key)); holder != nil {
+		return source.GetSize()
+	}
+	return 0
 }
