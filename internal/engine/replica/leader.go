@@ -60,9 +60,10 @@ type proposedBatch struct {
 
 // leaderState is the node-level state of the leader role.
 type leaderState struct {
-	rangeCount    int
-	admission     policy.Admission[waitingWrite]
-	proposalBytes int64 // Of queued proposals, and of proposed entries that are not released.
+	rangeCount      int
+	admission       policy.Admission[waitingWrite]
+	proposalBytes   int64 // Of queued proposals, and of proposed entries that are not released.
+	largeExpansions largeExpansions
 	// replacedExpirations has the expiration times of the expired records that were deleted or overwritten, for refuseLateRenewal.
 	replacedExpirations recentMap[rangelog.KeyHash, replacedExpiration]
 	lastTransferAt      clock.Instant

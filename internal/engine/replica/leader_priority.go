@@ -27,7 +27,7 @@ func (e *Engine) isUrgentWrite(request *command.Request) bool {
 
 // lowerLargeWritePriority keeps large writes from using the memory, the windows and the rate that are reserved for single writes.
 func (op *operation) lowerLargeWritePriority() {
-	if op.request.Priority == command.UnpipelinedPriority && op.needsEntry && op.request.GetExpandedSize() >= minLargeWriteSize {
+	if op.request.Priority == command.UnpipelinedPriority && op.needsEntry && op.getExpandedSize() >= minLargeWriteSize {
 		op.request.Priority = command.PipelinedPriority
 	}
 }

@@ -37,7 +37,7 @@ func (e *Engine) retainRecords(p *proposal, records []storage.Record) {
 func (p *proposal) getExpansion(entry *rangelog.Entry) int { return len(entry.Data) - len(p.Payload) }
 
 func (e *Engine) hasCapacityForExpansion(p *proposal) bool {
-	return e.leadership.admission.HasCapacityForExpansion(e.clock.now, p.entryExpansionBytes, p.expansionPriority)
+	return e.leadership.admission.HasCapacityForExpansion(e.clock.now, p.entryExpansionBytes, p.expansionPriority) && e.hasMemoryForExpansion(p)
 }
 
 // buildEntry returns the entry of an accepted proposal, or nil while it waits for dictionaries or for the capacity of its expansion, and the work that it took.
@@ -56,6 +56,7 @@ func (v *voter) buildEntry(p *proposal, batch []*rangelog.Entry, lead time.Durat
 			if p.hasDeniedWrite && e.options.ReportDeniedWrite != nil {
 				e.options.ReportDeniedWrite(p.request, p.OriginNode)
 			}
+			e.leadership.largeExpansions.addEntry(e.clock.now, v.replica, next.Index, p.entryExpansionBytes)
 			return next, work, nil
 		}
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,18 +11,23 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
+	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
 const expandedValueSize, expandingWriteCount, expansionMemoryBytes = 1_000_000, 40, 16 << 20
 
+const expandingScriptFormat = "EVAL return(redis.call('SETRANGE',KEYS[1],ARGV[1],'x')) 1 key%d 999999"
+
 // measureAcceptedValueBytes submits a burst of writes that each create a value of expandedValueSize bytes, and returns the
-// total size of those that the origin does not refuse at once. format has a verb for the number of the key.
-func measureAcceptedValueBytes(t *testing.T, format string) (size int) {
+// total size of those that the origin does not refuse at once. format has a verb for the number of the key. earlierCount such writes precede the burst.
+func measureAcceptedValueBytes(t *testing.T, format string, earlierCount int) (size int) {
 	c := newTestCluster(t)
 	c.runFor(time.Second)
 	origin := c.nodes[testVoterCount]
 	origin.engine.options.MemoryBytes = expansionMemoryBytes
+	for index := range earlierCount {
+		c.awaitReply(origin.submitCommand(bytes.Fields(fmt.Appendf(nil, format, index))...))
+	}
 	var replies []*string
 	for index := range expandingWriteCount {
 		replies = append(replies, origin.submitCommand(bytes.Fields(fmt.Appendf(nil, format, index))...))
@@ -36,10 +42,50 @@ func measureAcceptedValueBytes(t *testing.T, format string) (size int) {
 }
 
 func TestOriginCountsTheValueOfSetRange(t *testing.T) {
-	assert.Less(t, measureAcceptedValueBytes(t, "SETRANGE key%d 999999 x"), expansionMemoryBytes)
+	assert.Less(t, measureAcceptedValueBytes(t, "SETRANGE key%d 999999 x", 0), expansionMemoryBytes)
 }
 
 func TestOriginLimitsScriptsThatWriteLargeValues(t *testing.T) {
-	size := measureAcceptedValueBytes(t, "EVAL return(redis.call('SETRANGE',KEYS[1],999999,'x')) 1 key%d")
-	assert.Less(knownissue.ExpectFailure(t, "expanding-scripts-overload-voters"), size, expansionMemoryBytes)
+	assert.Less(t, measureAcceptedValueBytes(t, expandingScriptFormat, 2), expansionMemoryBytes)
+}
+
+func TestLargeEntriesOfOneScriptLimitNoOtherScript(t *testing.T) {
+	c := newTestCluster(t)
+	c.runFor(time.Second)
+	origin := c.nodes[testVoterCount]
+	origin.engine.options.MemoryBytes = expansionMemoryBytes
+	var replies []*string
+	for range 2 {
+		c.awaitReply(origin.submitCommand(bytes.Fields(fmt.Appendf(nil, expandingScriptFormat, 0))...))
+	}
+	for range expandingWriteCount {
+		replies = append(replies, origin.submitCommand(bytes.Fields([]byte("EVAL return(redis.call('SET',KEYS[1],'x')) 1 small"))...))
+	}
+	for _, reply := range replies {
+		require.Equal(t, "+OK\r\n", c.awaitReply(reply))
+	}
+}
+
+// The origin cannot foresee the size of a script's first entries.
+func TestLeaderLimitsUnforeseenLargeEntries(t *testing.T) {
+	c := newTestCluster(t)
+	c.runFor(time.Second)
+	for _, n := range c.nodes {
+		n.engine.options.MemoryBytes = 4 * expansionMemoryBytes
+	}
+	origin := c.nodes[testVoterCount]
+	var replies []*string
+	for index := range expandingWriteCount {
+		replies = append(replies, origin.submitCommand(bytes.Fields(fmt.Appendf(nil, expandingScriptFormat, index))...))
+	}
+	for slices.ContainsFunc(replies, func(reply *string) bool { return *reply == "" }) {
+		c.runFor(time.Millisecond)
+		for _, n := range c.nodes {
+			require.Less(t, n.engine.leadership.proposalBytes, n.engine.getWriteMemoryLimit(command.PipelinedPriority, false))
+		}
+	}
+	require.Equal(t, fmt.Sprintf(":%d\r\n", expandedValueSize), *replies[0])
+	for _, reply := range replies {
+		require.NotContains(t, *reply, "UNCERTAIN")
+	}
 }

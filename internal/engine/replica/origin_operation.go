@@ -45,6 +45,9 @@ type operation struct {
 	readTime       clock.Interval
 	readTimeEndsAt clock.Instant
 
+	// scriptExpansion is the result of predictScriptExpansion at the arrival.
+	scriptExpansion int
+
 	// needsEntry is set for a write, and for a read of a key that may have expired.
 	needsEntry bool
 
@@ -122,6 +125,8 @@ type originState struct {
 	forwardRefusals      recentMap[forwardPath, forwardRefusal]
 	// refusedIndexes has the lowest Index that was refused, by the ID of a command.SequencePosition.
 	refusedIndexes recentMap[uint64, uint64]
+	// scriptExpansions has bytes, by command.Request.HashScripts.
+	scriptExpansions recentMap[uint64, int]
 
 	payloadBuffer []byte // The reused array of encodePayload.
 }
@@ -172,6 +177,7 @@ func (e *Engine) newOperation(request *command.Request, source message.Hop, time
 		op.isUrgent, op.followsLowerPriorities = e.isUrgentWrite(request), request.QueueObserver != nil
 	}
 	op.isUnpipelined = request.Priority == command.UnpipelinedPriority
+	op.scriptExpansion = e.origin.predictScriptExpansion(request)
 	op.lowerLargeWritePriority()
 	op.setDeadline(e.clock.now.Add(timeout))
 	return op
@@ -202,7 +208,7 @@ func (e *Engine) admitOperation(op *operation) {
 }
 
 func (op *operation) getMemorySize() int64 {
-	return 2*int64(op.request.GetExpandedSize()) + rangelog.EntryOverhead
+	return 2*int64(op.getExpandedSize()) + rangelog.EntryOverhead
 }
 
 // encodePayload returns a buffer that the next call overwrites. A copy would add half to the memory of a queued write.

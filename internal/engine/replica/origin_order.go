@@ -174,5 +174,6 @@ func (e *Engine) pruneWriteHistory() {
 	e.origin.forwardRefusals.dropOldEntries(e.clock.now)
 	e.leadership.replacedExpirations.dropOldEntries(e.clock.now)
 	e.origin.refusedIndexes.dropOldEntries(e.clock.now)
+	e.origin.scriptExpansions.dropOldEntries(e.clock.now)
 	maps.DeleteFunc(e.origin.uncertainWrites, func(_ orderScope, write uncertainWrite) bool { return e.getRunningTime() > write.until })
 }

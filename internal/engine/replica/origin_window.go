@@ -26,7 +26,7 @@ type writeWindow struct {
 	proposalDelay   proposalDelay
 }
 
-func (op *operation) getCost() policy.Cost { return policy.GetCost(op.request.GetExpandedSize()) }
+func (op *operation) getCost() policy.Cost { return policy.GetCost(op.getExpandedSize()) }
 
 func (w *writeWindow) getDemand() policy.Cost { return w.usage.GetUsage() + w.queue.GetTotalCost() }
 
@@ -77,7 +77,7 @@ func (op *operation) enterWindow() {
 }
 
 func (w *writeWindow) queueWrite(op *operation) {
-	op.ticket = w.queue.AddWrite(op.replica.engine.clock.now, op, getFlow(op.request), op.request.GetExpandedSize())
+	op.ticket = w.queue.AddWrite(op.replica.engine.clock.now, op, getFlow(op.request), op.getExpandedSize())
 	id := op.getStreamID(op.request.Priority)
 	stream := w.streams[id]
 	if stream == nil {

@@ -59,7 +59,7 @@ func (d proposalDelay) getEstimate(now clock.Instant) time.Duration {
 // getExpectedDelay returns the time that a write must have left. With less, it would probably end as UNCERTAIN.
 // A small write adds nothing to the queues, so it is tried anyway.
 func (w *writeWindow) getExpectedDelay(op *operation) time.Duration {
-	if w.usage.GetUsage() == 0 || op.request.GetExpandedSize() < 1<<10 {
+	if w.usage.GetUsage() == 0 || op.getExpandedSize() < 1<<10 {
 		return 0
 	}
 	return w.proposalDelay.getEstimate(op.replica.engine.clock.now) * 3 / 2
@@ -78,7 +78,7 @@ func (op *operation) getExpectedSize() int {
 	if op.request.IsBlind {
 		return op.request.GetSize()
 	}
-	return max(op.request.GetExpandedSize(), op.request.GetSize()+op.replica.engine.origin.recentExpansion.GetMean(op.replica.engine.clock.now))
+	return max(op.getExpandedSize(), op.request.GetSize()+op.replica.engine.origin.recentExpansion.GetMean(op.replica.engine.clock.now))
 }
 
 // recordDelivery measures the delay only while the node has enough writes to fill a link. Any other delay is a fault's.
@@ -86,6 +86,7 @@ func (op *operation) recordDelivery(committed *rangelog.Entry) {
 	e, leader := op.replica.engine, op.replica.writeTarget
 	e.origin.proposalWindow.ConfirmWrites(e.clock.now, op.offset)
 	if !op.request.IsBlind && !bytes.Equal(committed.Reply, replyLeaderOverloaded) {
+		op.recordScriptExpansion(committed)
 		e.origin.recentExpansion.AddSample(e.clock.now, len(committed.Data)-op.request.GetSize())
 	}
 	e.origin.proposalWindow.RecordDelay(op.getExpectedSize(), e.clock.now.Sub(op.firstSentAt))
