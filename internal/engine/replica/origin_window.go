@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/engine/policy"
 	"github.com/leasekv/leasekv/internal/redis/command"
@@ -24,6 +25,9 @@ type writeWindow struct {
 	streams         map[streamID]*writeStream     // Those with a waiting write.
 	lastIndex       uint64                        // The last operation.windowIndex.
 	proposalDelay   proposalDelay
+
+	deferredRenewals    []deferredRenewal
+	nextRenewalReviewAt clock.Instant
 }
 
 func (op *operation) getCost() policy.Cost { return policy.GetCost(op.getExpandedSize()) }
@@ -149,6 +153,7 @@ func (e *Engine) advanceWindows() {
 	var waiting []*writeWindow
 	for _, p := range e.peerList {
 		w := &p.window
+		w.reviewDeferredRenewals(e)
 		if w.startUncheckedRenewals(e); w.queue.GetTotalCost() > 0 {
 			w.queue.VisitOverdueWrites(e.clock.now, maxWindowDelay, w.refuseOverdueWrite)
 			waiting = append(waiting, w)

@@ -1,8 +1,9 @@
 package replica
 
 import (
-	"slices"
+	"time"
 
+	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/core/lease"
 	"github.com/leasekv/leasekv/internal/engine/policy"
 	"github.com/leasekv/leasekv/internal/redis/command"
@@ -10,7 +11,7 @@ import (
 )
 
 // Rule R10: a leader knows nothing of the writes in another node's window, and may seal their keys. So a renewal waits there only if it
-// would still reach the leader before any seal after maxWindowDelay.
+// would still reach the leader before any seal.
 
 // checkQueuedRenewal loads the records of a queued write that can renew a key, and ends its wait if one of them expires too soon.
 func (w *writeWindow) checkQueuedRenewal(op *operation) {
@@ -19,16 +20,57 @@ func (w *writeWindow) checkQueuedRenewal(op *operation) {
 	}
 	e := op.replica.engine
 	first := getFirstProtectedTime(op.arrival) - op.waitTime.Milliseconds()
-	last := getFirstProtectedTime(op.arrival) + (maxWindowDelay + e.timing.GetMaxRoundTrip()).Milliseconds()
-	expiresSoon := func(record storage.Record) bool { return first <= record.ExpiresAt && record.ExpiresAt <= last }
 	if op.isLoadingRecords = true; w != &e.self.window { // A leader seals nothing that its own window protects.
 		w.checkedRenewals = append(w.checkedRenewals, op.ticket)
 	}
 	op.replica.startLoad(op.request.Keys, func(records []storage.Record, _ *lease.View) {
-		if op.isLoadingRecords = false; op.ticket.IsWaiting() && slices.ContainsFunc(records, expiresSoon) && !w.startQueuedRenewal(op) {
-			w.refuseQueuedWrite(op)
+		op.isLoadingRecords = false
+		maxWait := maxWindowDelay + 1
+		for _, record := range records {
+			if margin := min(record.ExpiresAt-getFirstProtectedTime(op.arrival), time.Hour.Milliseconds()); record.ExpiresAt >= first {
+				maxWait = min(maxWait, time.Duration(margin)*time.Millisecond-e.timing.GetMaxRoundTrip())
+			}
+		}
+		if op.ticket.IsWaiting() && maxWait <= maxWindowDelay && !w.startQueuedRenewal(op) {
+			w.deferRenewal(deferredRenewal{op.ticket, op.arrivedAt.Add(maxWait)})
 		}
 	})
+}
+
+// deferredRenewal has exceeded the reserved rate. It may wait for its turn until dueAt.
+type deferredRenewal struct {
+	ticket *policy.Ticket[*operation]
+	dueAt  clock.Instant
+}
+
+// isDue reports whether the next review could be too late.
+func (d deferredRenewal) isDue(e *Engine) bool {
+	return d.dueAt.Sub(e.clock.now) <= 3*e.timing.GetRenewalInterval()
+}
+
+func (w *writeWindow) deferRenewal(renewal deferredRenewal) {
+	if op := renewal.ticket.Write; renewal.isDue(op.replica.engine) {
+		w.refuseQueuedWrite(op)
+	} else {
+		w.deferredRenewals = append(w.deferredRenewals, renewal)
+	}
+}
+
+// reviewDeferredRenewals runs once in each renewal interval. After one has exceeded the reserved rate, it tries only those that
+// are due, because each attempt visits the predecessors.
+func (w *writeWindow) reviewDeferredRenewals(e *Engine) {
+	if len(w.deferredRenewals) == 0 || e.clock.now < w.nextRenewalReviewAt {
+		return
+	}
+	renewals := w.deferredRenewals
+	w.deferredRenewals, w.nextRenewalReviewAt = nil, e.clock.now.Add(e.timing.GetRenewalInterval())
+	isExhausted := false
+	for _, renewal := range renewals {
+		if renewal.ticket.IsWaiting() && (isExhausted && !renewal.isDue(e) || !w.startQueuedRenewal(renewal.ticket.Write)) {
+			isExhausted = true
+			w.deferRenewal(renewal)
+		}
+	}
 }
 
 // startUncheckedRenewals treats the writes whose loads are slow as renewals of keys that expire soon. Those beyond the reserved rate

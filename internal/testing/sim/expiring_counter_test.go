@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/redis/command"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 // A rate limiter sends 3,000 increments a second of keys that expire in 1.1 to 2.4 s. Other clients of its node write 800 KB at once.
@@ -41,5 +40,5 @@ func TestBurstRefusesNoIncrementOfExpiringCounter(t *testing.T) {
 		}
 	})
 	require.Nil(t, result.Violation)
-	assert.Zero(knownissue.ExpectFailure(t, "burst-refuses-expiring-counters"), refusedCount, "refused increments")
+	assert.Zero(t, refusedCount, "refused increments")
 }
