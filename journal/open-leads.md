@@ -49,7 +49,7 @@ These were tried on later builds:
 - The `recover` of ef148fdb leaves a partly upgraded cluster down. `recover --destroyed` refuses if no voter is left and the operator's clock is over 5 s wrong.
 - One of 14 overloaded bulk loads got a single `TRYAGAIN`.
 - A follower learns of a new keyspace 2 s late. `node replace` under the same name drops a certificate's extra hosts. Commands and imports read a password file only once.
-- Repair records, the dictionary's sampler and the cache of plain values are not tied to `memory_limit`.
+- Repaired records stay in memory for the cursors that predate them: up to 256, of up to 1 MiB each. A limit in bytes would declare a small node's store corrupt sooner, so none was added. The dictionary's sampler takes up to 2 MiB for each shard and keyspace, and the cache of plain values 4 MiB, whatever `memory_limit` is.
 - Reads that a neighbor forwards to a restarted voter can fail if that voter needs over 0.7 s to reach the others (reproduced, as at b1d367f).
 - Around SIGTERM restarts with two nodes a site on shared CPUs, reads of idle keys took over 100 ms in 6 of 25 episodes, against 2 of 25 at b1d367f. One proxied `DEL` was answered after 4.28 s.
 - Beside 200 connections that write values of 1 MB, 98% of small ordinary writes were refused on real processes. [The fix](saturated-voters.md#large-writes) is measured only in the simulator, and does not protect small writes that are pipelined.
@@ -65,7 +65,6 @@ These were tried on later builds:
 - With a lag of 20 s, `changes --timeout 10s` reported an unserved range after 152 s (one run).
 - A paused node discards its copy even without room to fetch it again, and answers most reads with `TRYAGAIN` while it is far behind. Neither `recover` nor the move of a sole voter names the pause that it waits for.
 - If the disk of an idle leader stalls for 3 s, reads included, a `PERSIST` from another node gets `TRYAGAIN` or `UNCERTAIN` (200 of 200 runs, in the simulator only). It waits for its record, and perhaps no log write reveals the stall.
-- `DBSIZE` behind slow bulk writes gets `TRYAGAIN` at a node, since its 3 s include that wait. Later writes then fail too (reproduced: 72 and 157, against 4 without `DBSIZE`, and 59 at 15a9483).
 - Once each, and not on repetition: the proxy refused a half-closed client's write behind `DBSIZE`; a graceful stop during proxied bulk loads gave 181 `UNCERTAIN`s after 20 s.
 - In one run each: an `EXPIRE` pipeline with `CLIENT PRIORITY LOW` delayed single `SET`s at its node by up to 3.6 s at 400 Mbit/s; a voter with a `memory_limit` of 256 MiB reached 278 MiB.
 - On saturated CPUs, writes at untouched nodes took up to 3.4 s or failed after a voter's fault, also in restarts with 4,096 ranges. None recurred with spare CPU. `isOverloadRecent` raises the silence timeout's bound to two periods.
@@ -90,8 +89,6 @@ These were tried on later builds:
 - Catch-up by snapshots seems to cost syncs per range: with one voter down and 256 snapshots, writes resumed after 4, 16 and 30 s at sync delays of 0, 150 and 300 ms (one CPU, under strace).
 - Changes of users are untried while leaders are `storage_paused`. `config set` fails while every voter is.
 - In 1 of 20 runs on saturated CPUs, a voter that rebooted during its candidacy stayed blocked in 48 of 64 ranges for 30 s, and 150 of 200 writes were `UNCERTAIN` beside it. If one node misses the end of the injected cut, the blockage is the same, but no write fails. It did not recur in 30 further reboots. In the simulator, syncs of 0.9 s at the voter that the blockage named give the same message and failed writes ([fixed since](bugs/slow-sync-blocks-rebooted-voter.md)), but in all 64 ranges, and the run's sync times are unknown. Repeated pauses gave [another blockage](bugs/stalls-hide-failed-voter.md), which is fixed.
-- With three voters and `memory_limit = 256MiB`, three rounds of 1,500 concurrent `GET`s of 1 MiB took a node's peak resident size to 327 to 379 MiB in 4 of 7 runs on busy CPUs, also at `68b62767`. An earlier run passed.
-  A Go test with one node and a value of one repeated byte stayed below the limit in 4 of 4 runs, and was not kept. The collector falling behind is a guess.
 - [At 40 sites](time-at-the-peak.md#what-stands-in-the-way): non-voters get up to 43% of their entries twice; a preload in bulk mode reached 42,000 keys a second, where paced writes reach 80,000; and 81 writes of one generator at Warsaw failed after a voter's power loss.
 - A `bench` process whose read-back overlaps a later run reports that run's values as stale reads.
 - The event loop's [blocking wait and priority](read-tail.md) have not run under a CPU quota, on a kernel before 6.12, or in a proxy with several threads.

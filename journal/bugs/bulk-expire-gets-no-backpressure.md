@@ -34,6 +34,8 @@ Four nodes on four CPUs, with round trips of 60 ms. For `EXPIRE`, all their traf
 | The same through the proxy | Not run | None failed, 23 and 25 s |
 | 16,000 scripts at a node | 8,635 failed, 28 s | None failed, 80 s |
 
+With a `DBSIZE` after every 100 of those `EXPIRE`s, no command failed at a node or through the proxy.
+
 Two estimators of the rate failed:
 
 | Estimate | Result |

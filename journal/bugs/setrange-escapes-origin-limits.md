@@ -6,7 +6,7 @@
 
 **Cause.** The origin's memory limit and window counted only the request, so it sent the whole burst to the leaders. They learn an entry's size only by building it.
 
-**Fix.** The origin counts the offset of `SETRANGE` like the bytes of a value. The size that a script writes is unknown before it runs, and remains the known issue `expanding-scripts-overload-voters`.
+**Fix.** The origin counts the offset of `SETRANGE` like the bytes of a value. The size that a script writes is unknown before it runs, and [is predicted](expanding-scripts-overload-voters.md).
 
 **Test.** `TestOriginCountsTheValueOfSetRange`.
 
