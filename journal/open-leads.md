@@ -90,6 +90,8 @@ These were tried on later builds:
 - Changes of users are untried while leaders are `storage_paused`. `config set` fails while every voter is.
 - In 1 of 20 runs on saturated CPUs, a voter that rebooted during its candidacy stayed blocked in 48 of 64 ranges for 30 s, and 150 of 200 writes were `UNCERTAIN` beside it. If one node misses the end of the injected cut, the blockage is the same, but no write fails. It did not recur in 30 further reboots. In the simulator, syncs of 0.9 s at the voter that the blockage named give the same message and failed writes ([fixed since](bugs/slow-sync-blocks-rebooted-voter.md)), but in all 64 ranges, and the run's sync times are unknown. Repeated pauses gave [another blockage](bugs/stalls-hide-failed-voter.md), which is fixed.
 - [At 40 sites](time-at-the-peak.md#what-stands-in-the-way): non-voters get up to 43% of their entries twice; a preload in bulk mode reached 42,000 keys a second, where paced writes reach 80,000; and 81 writes of one generator at Warsaw failed after a voter's power loss.
+  By reading, that preload may have run near the floor of the bulk rate, which is 500 units a second for each leader's shard: a queue or a late entry at any one of the 110 machines lowers the rate, and it then grows by only 4% a round for 5 s.
+  The rates were not recorded. Ignoring a small minority of nodes would let bulk loads delay their reads, and was not built.
 - A `bench` process whose read-back overlaps a later run reports that run's values as stale reads.
 - The event loop's [blocking wait and priority](read-tail.md) have not run under a CPU quota, on a kernel before 6.12, or in a proxy with several threads.
 

@@ -51,7 +51,9 @@ func (s *Server) acquirePermit(deadline time.Time, size int64) error {
 // finishRead follows the last use of the records of a command.
 func (c *connection) finishRead() {
 	// No budget counts these buffers, and workspacePool passes them on. So they are kept only if every connection can have as much.
-	if size := cap(c.values) + cap(c.output) + cap(c.tlsRecords); size > maxRetainedSize && size*int(c.server.connectionCount.Load()) > c.server.memory.limit {
+	// Those of a pipeline of small reads are not large: it would allocate them again for each batch of replies.
+	isLarge := cap(c.values) >= minLargeReadSize || cap(c.output) > maxRetainedSize
+	if isLarge && (cap(c.values)+cap(c.output)+cap(c.tlsRecords))*int(c.server.connectionCount.Load()) > c.server.memory.limit {
 		c.dropBuffersAbove(0)
 	}
 	if c.permitSize > 0 {

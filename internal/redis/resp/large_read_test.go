@@ -79,4 +79,9 @@ func TestConnectionKeepsLargeBuffersOnlyIfAllConnectionsCan(t *testing.T) {
 	server.connectionCount.Add(1)
 	c.finishRead()
 	require.Nil(t, c.values)
+
+	c.output, c.tlsRecords = make([]byte, 0, maxRetainedSize), make([]byte, 0, maxRetainedSize)
+	server.connectionCount.Store(1 << 16)
+	c.finishRead()
+	require.Equal(t, maxRetainedSize, cap(c.output), "the buffers of a pipeline of small reads")
 }
