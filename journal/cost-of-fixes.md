@@ -92,3 +92,16 @@ The fixes were timed together, and not one at a time. The sharing of memory betw
 | µs of CPU a write | 76, 77, 65 | 71, 73, 76 |
 
 The check's p99 is higher in each pair, and a voter takes about 4% more CPU. At the earlier commit 3e524eb7 the p99 was 2.18, 1.98 and 1.98 ms, against 2.46, 1.90 and 1.92. The cause of the difference is not traced.
+
+## At 06479316, against ef148fdb
+
+The same method, with runs of 15 s. This commit has the window of bulk mode, refusals on the event loop, the parity budget and the new rules of exclusion. The machine's host was busy:
+its CPUs waited 2 to 308 s in a run of about a minute, so these runs can show only a large change. No request failed.
+
+| In the order of the runs | ef148fdb | 06479316 |
+|---|---|---|
+| Seconds that the CPUs waited for the host | 152, 2, 308 | 235, 63, 264 |
+| Check p99 at the worst site, ms | 166, 2.24, 66.6 | 50.2, 13.4, 31.2 |
+| Write p50; p99, ms | 541, 524, 541; 655, 614, 639 | 557, 557, 565; 705, 705, 713 |
+| Cores of the median voter | 0.58, 0.50, 0.66 | 0.53, 0.46, 0.55 |
+| Thousands of writes a second, 1,500 in flight | 43.9, 44.2, 29.6 | 30.8, 64.3, 37.6 |
