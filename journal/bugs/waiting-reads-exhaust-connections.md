@@ -17,8 +17,9 @@ One client read 1,500 keys 8,000 times a second, while they got 4,000 unschedule
 
 In the last row, all idle reads of over 20 ms but one began in the first 250 ms. Links count as blocked only after 100 ms if no later read is answered, because that is also how a stall looks.
 
-**A wrong guess.** At first, diverted reads still waited for the disk, and at a node of the previous release for writes. They then queued for 8 connections instead of 512. Both now return to the first pool.
+**A wrong guess.** At first, diverted reads still waited for the disk, and at a node of the previous release for writes. They then queued for 8 connections instead of 512. A read that needs the disk now returns to the first pool.
+The previous release refuses the second pool's handshake. While reads waited for that refusal, the p99 there rose from 348 to 1,074 ms, so none is diverted before the pool has a link: 265 and 289 ms, against 141 and 326 without the fix.
 
-**Tests.** `TestWaitingReadsDelayNoOtherReadAtLinkLimit`, `TestReadOfIdleKeyPassesMoreWaitingReadsThanLinks` and `TestNoWaitRefusesOnlyTheReadsThatMustWait`.
+**Tests.** `TestWaitingReadsDelayNoOtherReadAtLinkLimit`, `TestReadOfIdleKeyPassesMoreWaitingReadsThanLinks`, `TestNoReadIsDivertedAtEarlierRelease` and `TestNoWaitRefusesOnlyTheReadsThatMustWait`.
 
 **Cost.** In that state a waiting read has one more round trip, and a pool has 8 more connections, or up to 64 at a distant site. A read of an idle key that needs the disk still queues with the waiting ones.

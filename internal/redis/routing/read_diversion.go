@@ -51,7 +51,8 @@ func (p *readPool) divertAttempt(a readAttempt, now instant) bool {
 		return false
 	}
 	paired := p.getPairedPool()
-	if len(paired.links) == 0 && now < paired.redialAt {
+	if len(paired.links) == 0 { // No read waits for a handshake that may fail.
+		paired.dialIfNeeded(now)
 		return false
 	}
 	paired.addAttempt(a, now)

@@ -247,6 +247,7 @@ func (p *readPool) handleDialFailure(cause error, now instant) {
 	}
 	attempts := p.waitingAttempts
 	if p.waitingAttempts = nil; p.identity.refusesWaitingReads { // Release ef148fdb refuses the handshake, and the paired pool still works.
+		p.redialAt = now + maintenanceInterval
 		for _, a := range attempts {
 			p.returnAttempt(a, now)
 		}

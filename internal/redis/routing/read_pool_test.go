@@ -84,6 +84,7 @@ func TestWaitingReadsDelayNoOtherReadAtLinkLimit(t *testing.T) {
 	reader := &Reader{router: &Router{options: Options{FallbackDelay: time.Hour}}, pools: make(map[poolKey]*readPool), isClosed: true} // It does not dial.
 	pool := reader.getPool(poolKey{node: new(Node)})
 	free := &readLink{pool: pool, connection: new(connection)}
+	pool.getPairedPool().links[new(readLink)] = struct{}{}
 	for pool.links[free] = struct{}{}; len(pool.links) < maxReadLinkCount; {
 		pool.links[new(readLink)] = struct{}{}
 	}
@@ -119,13 +120,23 @@ func TestReadOfIdleKeyPassesMoreWaitingReadsThanLinks(t *testing.T) {
 	}
 }
 
-func TestDivertedReadWorksAtEarlierRelease(t *testing.T) {
+func TestNoReadIsDivertedAtEarlierRelease(t *testing.T) {
 	cluster := routingtest.StartCluster(t, replyWithNodeName, "a-0")
 	cluster.Nodes["a-0"].IsEarlierRelease.Store(true)
-	read, result := newRead("GET k")
-	read.Identity.refusesWaitingReads = true
-	startReader(t, cluster).StartRead(read)
-	require.NoError(t, (<-result).err)
+	reader := startReader(t, cluster)
+	reader.mutex.Lock()
+	pool := reader.getPool(poolKey{node: reader.router.selectNode(0, nil)})
+	pool.blockedLinkCount = minBlockedLinkCount
+	isDiverted := pool.divertAttempt(readAttempt{read: &Read{readState: readState{isActive: true}}}, readClock())
+	paired := pool.getPairedPool()
+	reader.mutex.Unlock()
+	require.False(t, isDiverted)
+	require.Eventually(t, func() bool {
+		reader.mutex.Lock()
+		defer reader.mutex.Unlock()
+		return paired.redialAt != 0
+	}, time.Minute, time.Millisecond)
+	require.False(t, pool.node.IsDown(), "the refused handshake is no failure of the node")
 }
 
 // BenchmarkFallbackToDistantSites sends 4,600 reads a second for 12 s. The home site refuses them all, and the round trip to the
