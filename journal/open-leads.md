@@ -44,7 +44,7 @@ These were tried on later builds:
 
 ## Possible outages and delays
 
-- A Go client offered 36,000 increments of one key a second to three voters on one CPU. In 9 of 10 runs of 20 s, goodput fell below a fifth for 1 to 5 s, and 30,000 to 107,000 calls got a node's `UNCERTAIN` (reproduced, not traced). No check or freeze failed in the four runs that recorded them.
+- A Go client offered 36,000 increments of one key a second to three voters on one CPU. In 9 of 10 runs of 20 s, goodput fell below a fifth of its usual level for 1 to 6 s, and 30,000 to 107,000 calls got a node's `UNCERTAIN` (reproduced, not traced). No check or freeze failed in the four runs that recorded them.
 - A site that reaches only one voter once got `CLUSTERDOWN` for about 7 s after a voter's restart. A new run found [a lasting outage of such sites with two copies](bugs/isolated-copies-forward-to-each-other.md), and otherwise only 0.5 s.
 - The `recover` of ef148fdb leaves a partly upgraded cluster down. `recover --destroyed` refuses if no voter is left and the operator's clock is over 5 s wrong.
 - One of 14 overloaded bulk loads got a single `TRYAGAIN`.

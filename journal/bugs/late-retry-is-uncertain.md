@@ -16,6 +16,7 @@ Three voters on one CPU, at three times their capacity for 20 s (one run each, o
 | `SET`s of 256 KiB | 2,660 of 7,172 | 0 of 6,791 | 64 | 56 | 87% | 98% |
 
 **A regression.** At first the limit was twice that age, however short. An independent tester showed that a healthy cluster with a latency of 485 ms then failed 35% of the writes with a timeout of 800 ms.
+The table is of that first rule. With the present one and newer nodes, 0 of 261,001 and 15 of 6,485 failures were uncertain at the deadline.
 
 **Tests.** `TestOrdinaryLatencyWithholdsNoWrite`, `TestWritesThatANodeOnlyRefusesAreNotUncertain` and `TestWriteIsNotSentBehindAReplyThatOutlastsItsDeadline`.
 
