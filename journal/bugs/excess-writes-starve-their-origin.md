@@ -18,3 +18,7 @@ Connections with a backlog wait for a token to become runnable, and at most one 
 `TestConnectionsWithABacklogTakeTurnsWithOtherGoroutines` and `TestCallsOnABusyProcessorDoNotFillItsRunQueue`.
 
 **Cost.** A backlog that saturates a node for over 500 ms now loses the writes that have waited 250 ms, where they had 3 s. In a flood of conditional writes, a renewal in the same slot or range can be refused with them.
+
+**A regression of the fix.** In the scenario `flood`, clients with one write on each connection then lost 1,100 to 2,000 of 14,000 writes. Saturation refused them like the flood, and the flood's connections,
+whose refused writes were no longer in progress, looked unpipelined. Saturation now refuses only pipelined or large writes, and such a refusal keeps its connection pipelined for 500 ms (`TestConnectionStaysPipelinedAfterAnEarlyRefusal`).
+The first change alone lost 603 and 3,472 writes, and both lost 0 and 317. On the same busy machine 63641780 lost 0 to 1,102 in four runs.

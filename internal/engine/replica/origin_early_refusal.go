@@ -43,7 +43,8 @@ func (e *Engine) CheckAdmission(request *command.Request, inputDelay time.Durati
 }
 
 func (e *Engine) findOverload(request *command.Request, now clock.Instant, delay time.Duration) (err error) {
-	if e.earlyRefusal.saturation.ShouldRefuseWrite(delay) {
+	// A connection that waits for each reply limits itself, and is rarely the cause.
+	if e.earlyRefusal.saturation.ShouldRefuseWrite(delay) && getWriteKind(request).IsPipelined {
 		err = errNodeOverloaded
 	} else if r := e.replicas[e.locateRequest(request)].Load(); r != nil && r.refusals.ShouldRefuseWrite(now, getWriteKind(request), request.Slot) {
 		err = errRangeOverloaded

@@ -77,6 +77,9 @@ func TestLastingSaturationRefusesWritesThatWaitedForACPU(t *testing.T) {
 	require.Equal(t, errNodeOverloaded, e.CheckAdmission(write, time.Second))
 	require.NoError(t, e.CheckAdmission(write, policy.MaxOverloadDelay))
 	require.NoError(t, e.CheckAdmission(urgentWrite, time.Second))
+	singleWrite := parsePipelinedRequest(t, "INCR card")
+	singleWrite.Priority = command.UnpipelinedPriority
+	require.NoError(t, e.CheckAdmission(singleWrite, time.Second), "the only write of its connection")
 
 	var reply []byte
 	e.SubmitQueued(write, time.Second, func(refusal []byte, _ bool) { reply = refusal })

@@ -112,7 +112,7 @@ func (p *pipeline) getPriority(slot topology.Slot) command.Priority {
 }
 
 func (p *pipeline) getOrdinaryPriority() command.Priority {
-	if p.submittedCount == 0 {
+	if p.submittedCount == 0 && (p.pipelinedRefusalAt.IsZero() || time.Since(p.pipelinedRefusalAt) > refusedWriteDuration) {
 		return command.UnpipelinedPriority
 	}
 	return command.PipelinedPriority

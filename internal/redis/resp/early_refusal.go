@@ -1,6 +1,14 @@
 package resp
 
-import "github.com/leasekv/leasekv/internal/redis/command"
+import (
+	"time"
+
+	"github.com/leasekv/leasekv/internal/redis/command"
+)
+
+// A pipelined write that is refused early counts as in progress for refusedWriteDuration, about as long as it would have been.
+// The connections of a flood would otherwise look idle, and take the capacity that is reserved for single writes.
+const refusedWriteDuration = 500 * time.Millisecond
 
 // checkAdmission refuses the excess writes of an overload on the event loop, before any queue or goroutine is spent on them.
 func (c *connection) checkAdmission(request *command.Request) error {
@@ -21,6 +29,11 @@ func (c *connection) checkAdmission(request *command.Request) error {
 	err := check(request, inputDelay)
 	if err != nil {
 		c.socket.arrivals.RecordWrite()
+	}
+	if err != nil && request.Priority == command.PipelinedPriority {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.pipelinedRefusalAt = receivedAt
 	}
 	return err
 }

@@ -66,3 +66,14 @@ func TestConnectionsWithABacklogTakeTurnsWithOtherGoroutines(t *testing.T) {
 	slices.Sort(stepCounts)
 	require.Less(t, stepCounts[len(stepCounts)/2], int64(connectionCount/10), "median steps between two turns of the probe")
 }
+
+func TestConnectionStaysPipelinedAfterAnEarlyRefusal(t *testing.T) {
+	server := startSite(t, Options{CheckAdmission: func(*command.Request, time.Duration) error { return command.Error("TRYAGAIN excess") }}).servers[0]
+	for submittedCount, expected := range []command.Priority{command.UnpipelinedPriority, command.PipelinedPriority} {
+		c := &connection{server: server, session: session{priority: NormalClientPriority}, receivedAt: time.Now().Add(time.Hour)}
+		c.socket.arrivals, c.pipeline.submittedCount = new(ArrivalTracker), submittedCount
+		require.Error(t, c.checkAdmission(new(command.Request)))
+		c.pipeline.submittedCount = 0
+		require.Equal(t, expected, c.pipeline.getOrdinaryPriority())
+	}
+}

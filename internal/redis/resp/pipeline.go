@@ -76,7 +76,8 @@ type pipeline struct {
 	memoryTimer                *time.Timer
 	batches                    batchDetector
 	bulkWindow                 BulkWindow
-	hasClientDeadline          bool // At the last request.
+	pipelinedRefusalAt         time.Time // Of the last one by checkAdmission.
+	hasClientDeadline          bool      // At the last request.
 	// isBulkMode changes only while no request is unfinished, and only in the connection's goroutine.
 	isBulkMode bool
 
