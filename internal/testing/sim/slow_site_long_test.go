@@ -12,6 +12,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/dev/wan"
 	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
@@ -106,6 +107,28 @@ func TestExcludedNodeServesClientsThatStay(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The link carries three times the writes, or the replies to about half of the reads, which are local again once the node has caught up.
+func TestExcludedNodeCatchesUpBesideForwardedReads(t *testing.T) {
+	t.Parallel()
+	runOnTopology(t, "world8", func(s *simulation) {
+		const writeRate, valueSize = 120, 4096
+		slow := s.nodes[s.voterSiteCount+1]
+		slow.downlink.bytesPerSecond = 3 * writeRate * valueSize
+		startOpenLoad(s, s.nodes[:s.voterSiteCount], writeRate, valueSize)
+		reads := startOpenLoad(s, []*node{slow}, 700, 0)
+		s.runFor(3 * time.Second)
+		s.stallMessages(4*time.Second, allNodes, nodeIDs{slow.id}, transport.FeedChannel)
+		s.runFor(4 * time.Second)
+		require.True(t, slow.process.engine.GetStatus().IsExcluded)
+		stallEndedAt := s.now
+		for !slow.process.engine.GetStatus().IsReady && s.now-stallEndedAt < 30*time.Second {
+			s.runFor(100 * time.Millisecond)
+		}
+		t.Logf("ready after %v; reads %v", s.now-stallEndedAt, reads)
+		assert.Less(t, s.now-stallEndedAt, 30*time.Second)
+	})
 }
 
 // A holder that fell behind would need snapshots, and so return long after its cause has ended.
