@@ -7,6 +7,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 | Known issue | Design | Obstacle |
 |---|---|---|
 | `write-overload-of-slow-links` | A leader's first burst depends on the links' measured bandwidth | An idle cluster has measured none, and a smaller burst slows every rise on fast links |
+| `forwarded-reads-keep-node-excluded` | Prefer the feed only while the link has delivered well over the write rate, which the intents and the mean entry size give | |
 
 ## Possible losses and wrong answers
 

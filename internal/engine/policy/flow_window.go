@@ -57,7 +57,7 @@ func (w *FlowWindow) ConfirmBytes(now clock.Instant, total uint64, delay time.Du
 		product := float64(total-w.roundStartBytes) * float64(delay) / float64(elapsed)
 		// A pause of any length is one round, so the window survives it.
 		w.size = max(uint64(flowWindowGain*product), w.size-w.size/16)
-		w.bytesPerSecond = max(float64(total-w.roundStartBytes)/elapsed.Seconds(), w.bytesPerSecond/2)
+		w.bytesPerSecond = float64(total-w.roundStartBytes) / elapsed.Seconds()
 		w.roundStartedAt, w.roundStartBytes = now, total
 	}
 	return true

@@ -79,7 +79,7 @@ func (e *Engine) receiveFeed(from *peer, d *message.Decoder) {
 	e.flushRelayedEntries()
 	// Entries with a stale stream token are accepted, but header.Offset and header.CompleteAt are ignored.
 	if s := from.holderStream; s != nil && s.state.GetToken() == header.Token {
-		if s.feedCompleteAt = header.CompleteAt; !e.exclusion.share.isFeedPaused {
+		if s.feedCompleteAt = header.CompleteAt; !e.exclusion.isYieldingToReads {
 			s.feedOffset = header.Offset
 		}
 	}
