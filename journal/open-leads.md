@@ -57,6 +57,7 @@ These were tried on later builds:
 - At three times the write capacity of four shared CPUs, check p99 was 35 ms, against 18 to 24 at b1d367f. One disturbed run at six times had 310 ms and 2,200 writes a second, against 41 ms and 9,400.
 - With two clusters on four CPUs and no fault, 24% and 52% of the writes were refused (no control). In such runs, 11 episodes had a read of an idle key that took 107 to 632 ms; a paired control had none.
 - On voters of one CPU at 60 to 70% of their capacity, a voter's restart, and a site that moves 400 ms away while the load triples, each got writes refused in two of three runs ([figures](../docs/benchmarks-components.md#slow-sites-and-overload)). The simulator showed both with late timers, and no longer does. The real runs were not repeated.
+- The distant site was measured again on four shared CPUs: no refusal at 4,200 writes a second, also before this release's changes to exclusion, and refusals in two of three runs at 5,100. In the first second a voter postponed 6,200 times, each to every holder, and the voters' utilization was 0.5 to 0.85 instead of 0.3 to 0.6. One promise for all ranges might avoid that.
 - On fresh seeds, `TestFaultDuringElection` once had a write of 2.1 to 2.3 s in 2 of 400, which were not traced. Seeds 1,001 to 1,400 now pass.
 - If a voter that was cut off for 35 s returns at the moment at which another is cut off, writes at the third resume after 1.7 to 2.2 s, against a bound of 2 (three voters, 200 ms, real packet loss, no TLS; reproduced, also before this release's changes of the dials). The connections must first be opened again.
 - A read at an untouched site took about 190 ms after a voter's crash, three times on real processes. It is not traced; the simulator's slowest in 91 seeds took 146 ms.
@@ -91,7 +92,7 @@ These were tried on later builds:
 - Catch-up by snapshots seems to cost syncs per range: with one voter down and 256 snapshots, writes resumed after 4, 16 and 30 s at sync delays of 0, 150 and 300 ms (one CPU, under strace).
 - Changes of users are untried while leaders are `storage_paused`. `config set` fails while every voter is.
 - In 1 of 20 runs on saturated CPUs, a voter that rebooted during its candidacy stayed blocked in 48 of 64 ranges for 30 s, and 150 of 200 writes were `UNCERTAIN` beside it. If one node misses the end of the injected cut, the blockage is the same, but no write fails. It did not recur in 30 further reboots. In the simulator, syncs of 0.9 s at the voter that the blockage named give the same message and failed writes ([fixed since](bugs/slow-sync-blocks-rebooted-voter.md)), but in all 64 ranges, and the run's sync times are unknown. Repeated pauses gave [another blockage](bugs/stalls-hide-failed-voter.md), which is fixed.
-- [At 40 sites](time-at-the-peak.md#what-stands-in-the-way): non-voters get up to 43% of their entries twice; a preload in bulk mode reached 42,000 keys a second, where paced writes reach 80,000; and 81 writes of one generator at Warsaw failed after a voter's power loss.
+- [At 40 sites](time-at-the-peak.md#what-stands-in-the-way): a preload in bulk mode reached 42,000 keys a second, where paced writes reach 80,000; and 81 writes of one generator at Warsaw failed after a voter's power loss.
   By reading, that preload may have run near the floor of the bulk rate, which is 500 units a second for each leader's shard: a queue or a late entry at any one of the 110 machines lowers the rate, and it then grows by only 4% a round for 5 s.
   The rates were not recorded. Ignoring a small minority of nodes would let bulk loads delay their reads, and was not built.
 - A `bench` process whose read-back overlaps a later run reports that run's values as stale reads.
