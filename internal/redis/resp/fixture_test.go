@@ -391,6 +391,14 @@ func (c *testClient) runScript(script string) {
 	c.expectReplies(expectations...)
 }
 
+// runUnpipelinedScript awaits each reply, because a library's refusal may get protocol.PipelinedSuffix if input follows it.
+func (c *testClient) runUnpipelinedScript(script string) {
+	c.t.Helper()
+	for line := range strings.Lines(strings.TrimSpace(script)) {
+		c.runScript(line)
+	}
+}
+
 func (c *testClient) expectEOF() {
 	c.t.Helper()
 	rest, err := io.ReadAll(io.MultiReader(bytes.NewReader(c.reader.GetUnparsedBytes()), c.socket))

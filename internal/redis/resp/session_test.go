@@ -209,7 +209,7 @@ func TestUnconfirmedNodeLetsAdminDiagnoseButNotAct(t *testing.T) {
 	})
 	require.NoError(t, err)
 	site := startSite(t, Options{Users: users, CheckUsersConfirmed: func(topology.KeyspaceID, time.Time) error { return command.Error("CLUSTERDOWN cause") }})
-	site.dialClusterPort(t, 0).runScript(`AUTH former secret => +OK
+	site.dialClusterPort(t, 0).runUnpipelinedScript(`AUTH former secret => +OK
 		CLIENT kill USER app => -CLUSTERDOWN cause
 		SLOWLOG RESET => -CLUSTERDOWN cause
 		SLOWLOG LEN => :0
@@ -221,7 +221,7 @@ func TestLoadingNodeCallsNoPasswordWrong(t *testing.T) {
 	require.NoError(t, err)
 	for state, expected := range map[command.Error]string{"LOADING cause": "-LOADING cause", "CLUSTERDOWN cause": "-CLUSTERDOWN cause"} {
 		site := startSite(t, Options{Users: users, CheckUsersConfirmed: func(topology.KeyspaceID, time.Time) error { return state }})
-		site.dialClusterPort(t, 0).runScript("AUTH added secret => " + expected + "\nHELLO 3 AUTH added secret => " + expected + "\nGET card => -NOAUTH...")
+		site.dialClusterPort(t, 0).runUnpipelinedScript("AUTH added secret => " + expected + "\nHELLO 3 AUTH added secret => " + expected + "\nGET card => -NOAUTH...")
 		require.EqualValues(t, 2, site.servers[0].GetStatistics().FailedLoginCount)
 	}
 }
