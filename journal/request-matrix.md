@@ -1,7 +1,7 @@
 # Each kind of request at its limit
 
 **Problem.** Overloads had been measured with plain writes from many origins. The simulator charges nothing for a refusal, and runs neither the connections nor the Go scheduler.
-So `scripts/overload --matrix` takes each kind of request through each path to three times its capacity, and through stalls at 70% of it. [The results](../docs/benchmarks-components.md#slow-sites-and-overload) are in the manual.
+So `scripts/overload --matrix` takes each kind of request through each path to three times its capacity, and through stalls at 70% of it. [The results](../docs/benchmarks-components.md#each-kind-of-request-at-its-limit) are in the manual.
 
 ## Early refusals
 
