@@ -9,10 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/routing/routingtest"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 func TestOverdueReadsShareLinkAfterSlowHandshake(t *testing.T) {
@@ -137,6 +139,21 @@ func TestNoReadIsDivertedAtEarlierRelease(t *testing.T) {
 		return paired.redialAt != 0
 	}, time.Minute, time.Millisecond)
 	require.False(t, pool.node.IsDown(), "the refused handshake is no failure of the node")
+}
+
+func TestFreeLinkSkipsReadThatCannotBeAnsweredInTime(t *testing.T) {
+	const now, latency = time.Hour, 100 * time.Millisecond
+	pool := newUnconnectedPool(0)
+	pool.node.site = new(site)
+	pool.node.latency.nanoseconds.Store(int64(latency))
+	for hash, age := range []time.Duration{protocol.AnswerTimeout - latency/10, 0} {
+		read := &Read{Deadline: clockOrigin.Add(now - age + protocol.AnswerTimeout), readState: readState{isActive: true, hash: uint64(hash), startedAt: now - age}}
+		pool.waitingAttempts = append(pool.waitingAttempts, readAttempt{read: read, hash: read.hash, queuedAt: read.startedAt})
+	}
+	free := &readLink{pool: pool, connection: new(connection)}
+	pool.releaseLink(free, now)
+	require.NotEmpty(t, free.attempts)
+	assert.Equal(knownissue.ExpectFailure(t, "read-overload-collapses-go-client"), now, free.attempts[0].queuedAt, "the start of the read that gets the link")
 }
 
 // BenchmarkFallbackToDistantSites sends 4,600 reads a second for 12 s. The home site refuses them all, and the round trip to the
