@@ -53,7 +53,7 @@ var commandForms = []commandForm{
 	{"SETEX key seconds id", model.StoreEffect, model.Always, model.SetExpiration, model.StatusReply},
 	{"PSETEX key milliseconds id", model.StoreEffect, model.Always, model.SetExpiration, model.StatusReply},
 	{"GETSET key id", model.StoreEffect, model.Always, model.ClearExpiration, model.OldValueReply},
-	{"SETIFUNCHANGED key 1000000000000 1000000000000 0 id", model.StoreEffect, model.Always, model.ClearExpiration, model.CountReply},
+	{"SETIFUNCHANGED key last-index 1000000000000 0 id", model.StoreEffect, model.Always, model.ClearExpiration, model.CountReply},
 	{"MSET key id other id", model.StoreEffect, model.Always, model.ClearExpiration, model.StatusReply},
 	{"MSETNX key id other id", model.StoreEffect, model.IfAbsent, model.ClearExpiration, model.CountReply},
 

@@ -111,6 +111,13 @@ func (s *simulation) bindStep(op *operation, next step) boundCommand {
 		case "unix-seconds":
 			bound.absoluteDeadline = (s.now + time.Second).Truncate(time.Second)
 			number = (wallEpoch + int64(bound.absoluteDeadline)) / int64(time.Second)
+		case "last-index": // It follows every entry. For a regional key, it must name the keyspace.
+			index := []byte("1000000000000")
+			if strings.HasPrefix(string(op.slot.keys[next.key].name), keyspacePrefix) {
+				index = append(index, "@"+keyspaceName...)
+			}
+			bound.arguments = append(bound.arguments, index)
+			continue
 		case "unix-milliseconds":
 			bound.absoluteDeadline = (s.now + s.drawDuration(time.Millisecond, time.Second)).Truncate(time.Millisecond)
 			number = (wallEpoch + int64(bound.absoluteDeadline)) / int64(time.Millisecond)
