@@ -66,16 +66,17 @@ func revokeRemovedNodes(directory string, previous []topology.Node, cluster *top
 	return events, nil
 }
 
-// revokeFormerNodes precedes the issue of a certificate for name, which cluster lacks. A certificate identifies a node by its name, so that of a
+// revokeFormerNodes precedes the issue of a certificate for node, whose name cluster lacks. A certificate identifies a node by its name, so that of a
 // former node would become valid again, if its removal has not revoked it. The result is the operator's remaining step, if any.
-func revokeFormerNodes(directory, name string, cluster *topology.Cluster) (revocationStep string, _ error) {
+func revokeFormerNodes(directory string, node topology.Node, cluster *topology.Cluster) (revocationStep string, _ error) {
+	name := node.Name
 	if directory == "" || cluster.FindNode(name) != nil {
 		return "", nil
 	}
 	switch err := security.RevokeCertificates(directory, name, false); {
 	case err == nil:
 		return fmt.Sprintf("the earlier certificates of the name %s are revoked: copy %s to every node, proxy and client, unless they have it",
-			name, security.GetRevocationListPath(directory)), nil
+			name, security.GetRevocationListPath(directory)), security.RecordSuccessor(directory, node)
 	case errors.Is(err, security.ErrCannotRevoke): // The name is new, or another CA issues the certificates.
 		return "", nil
 	default:

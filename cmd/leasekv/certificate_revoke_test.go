@@ -24,7 +24,7 @@ func TestFilesOfANewNodeIncludeTheRevocationList(t *testing.T) {
 
 func TestOutdatedFileRevokesNoCertificateOfASuccessor(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "credentials")
-	nodes := make([]topology.Node, 3)
+	nodes := make([]topology.Node, 4)
 	for index := range nodes {
 		nodes[index] = topology.Node{ID: topology.NodeID(1 + index), Name: "a", Site: "s", PeerAddress: "a:1", ClientAddress: "a:2", AdminAddress: "a:3"}
 	}
@@ -46,4 +46,7 @@ func TestOutdatedFileRevokesNoCertificateOfASuccessor(t *testing.T) {
 	require.False(t, hasRevoked(nodes[0], nodes[1]), "the successor's certificate was renewed")
 	require.True(t, hasRevoked(nodes[0], nodes[2]), "the successor was replaced too")
 	require.False(t, hasRevoked(nodes[1], nodes[2]))
+	_, err := revokeFormerNodes(directory, nodes[3], &topology.Cluster{})
+	require.NoError(t, err)
+	require.False(t, hasRevoked(nodes[0], nodes[3]), "the name was removed, and added again")
 }

@@ -75,7 +75,7 @@ func (f *changeFlags) runRequest(ctx context.Context, output io.Writer, request 
 			if err := configuration.CheckNewNode(node); err != nil {
 				return err
 			}
-			if step, err := revokeFormerNodes(configuration.CredentialsDirectory, node.Name, current); err != nil {
+			if step, err := revokeFormerNodes(configuration.CredentialsDirectory, node, current); err != nil {
 				return err
 			} else if step != "" {
 				printEvent(changeEvent{RevocationStep: step})

@@ -8,6 +8,6 @@
 
 **Fix.** The credentials directory records each successor's ID, and the earlier certificates of its name are revoked only once for it. Replacements by earlier releases have no such record, so the first outdated file still revokes too much for them.
 
-A first version recorded the removed ID instead. A tester (a model) showed that a second replacement with the outdated file then revoked nothing.
+A first version recorded the removed ID instead. A tester (a model) showed that a second replacement with the outdated file then revoked nothing. A third found that `node remove` and `node add` of one name left no record; the addition now writes it.
 
 **Test.** `TestOutdatedFileRevokesNoCertificateOfASuccessor` failed before.

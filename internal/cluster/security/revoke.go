@@ -99,14 +99,22 @@ func RevokeCertificates(directory, nodeName string, keepsCurrent bool) error {
 // RevokePredecessors revokes the certificates that earlier nodes of successor's name had. It does so once for each successor,
 // because the later certificates are its own.
 func RevokePredecessors(directory string, successor topology.Node) error {
-	markerPath := filepath.Join(directory, privateDirectoryName, issuedDirectoryName, fmt.Sprintf("%d.successor", successor.ID))
-	if name, err := os.ReadFile(markerPath); err == nil && string(name) == successor.Name {
+	if name, err := os.ReadFile(getSuccessorPath(directory, successor)); err == nil && string(name) == successor.Name {
 		return nil
 	}
 	if err := RevokeCertificates(directory, successor.Name, true); err != nil {
 		return err
 	}
-	return disk.ReplaceFile(fileSystem, markerPath, []byte(successor.Name), privateFileMode)
+	return RecordSuccessor(directory, successor)
+}
+
+// RecordSuccessor records that all certificates of earlier nodes with successor's name are revoked.
+func RecordSuccessor(directory string, successor topology.Node) error {
+	return disk.ReplaceFile(fileSystem, getSuccessorPath(directory, successor), []byte(successor.Name), privateFileMode)
+}
+
+func getSuccessorPath(directory string, successor topology.Node) string {
+	return filepath.Join(directory, privateDirectoryName, issuedDirectoryName, fmt.Sprintf("%d.successor", successor.ID))
 }
 
 func writeRevocationList(directory string, authority *tls.Certificate, entries []revocation.Entry) error {
