@@ -51,7 +51,8 @@ func (r *ReadDelayer) runBatch(batch *readBatch, deadline time.Time) {
 		r.last = nil
 	}
 	r.mutex.Unlock()
-	for _, read := range batch.reads {
+	for index, read := range batch.reads {
+		batch.reads[index] = nil // It refers to its reply, which may be large.
 		read()
 	}
 }

@@ -42,6 +42,20 @@ func TestLargeReadsWaitForMemoryBeforeTheyLoadTheirValues(t *testing.T) {
 	}
 }
 
+func TestQueuedReadOfCachedRecordsWaitsForMemory(t *testing.T) {
+	t.Parallel()
+	site := startSiteWithOnePermit(t, testTimeout)
+	permits := site.servers[0].largeReadPermits
+	require.True(t, permits.TryAcquire(1))
+	site.holdRequests()
+	client := site.dialServer(t, 0)
+	client.sendCommands("SET {a}1 1", "MGET {a}1 {a}2", "SET b 1")
+	site.completeRequests(site.takeRequests(t, 2)...)
+	waitUntil(t, func() bool { return !permits.TryAcquire(0) }) // It fails only behind a waiter.
+	permits.Release(1)
+	client.expectReplies("+OK", "[1 nil]", "+OK")
+}
+
 func TestEveryLargeReadReturnsItsPermit(t *testing.T) {
 	site := startSiteWithOnePermit(t, testTimeout)
 	go func() {

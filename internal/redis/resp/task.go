@@ -147,18 +147,19 @@ func (p *pipeline) startTask(t *task) {
 		p.submitTask(t, request)
 		return
 	}
+	// Every connection can run this at once, so cached records need a permit too.
+	deadline := t.getDeadline().answerAt
+	if size := p.server.getPermitSize(request.Keys); size > 0 {
+		if err := p.server.acquirePermit(deadline, size); err != nil {
+			p.finishTask(t, command.AppendError(nil, err), false)
+			return
+		}
+		defer p.server.largeReadPermits.Release(size)
+	}
 	var values []byte
 	records := make([]storage.Record, len(request.Keys))
 	now, isServed, needsDisk := p.readCached(request.Slot, request.Keys, records, &values)
 	if needsDisk {
-		deadline := t.getDeadline().answerAt
-		if size := p.server.getPermitSize(request.Keys); size > 0 {
-			if err := p.server.acquirePermit(deadline, size); err != nil {
-				p.finishTask(t, command.AppendError(nil, err), false)
-				return
-			}
-			defer p.server.largeReadPermits.Release(size)
-		}
 		if now, isServed, err = p.server.diskReader.readBefore(deadline, request.Slot, request.Keys, records, &values); err != nil {
 			p.finishTask(t, command.AppendError(nil, err), false)
 			return
