@@ -6,7 +6,7 @@
 
 **Cause.** The origin's memory is what limits large writes to a rate that the feeds carry, and it counted only the arguments. The leaders' commit windows grew until the origin had fallen behind their logs.
 
-**Fix.** The origin charges a script the mean expansion of its recent entries. Before it knows that, each leader limits the large expansions that are not yet visible to half of what an origin may have in progress.
+**Fix.** Once a leader has refused a script, the origin charges it the mean expansion of its recent entries. Until then, each leader limits the large expansions that are not yet visible to half of what an origin may have in progress.
 
 Four nodes of 256 MiB on four CPUs, with round trips of 200 ms, for 4 s:
 
@@ -22,8 +22,11 @@ Four nodes of 256 MiB on four CPUs, with round trips of 200 ms, for 4 s:
 
 One entry of the last script exceeds a leader's limit by itself, and three leaders then still outrun the origin's feed during the first calls.
 
-**Tests.** `TestLeaderLimitsUnforeseenLargeEntries` and `TestOriginLimitsScriptsThatWriteLargeValues`. The latter now runs the script twice before its burst. It had expected the origin to refuse
+**A regression of the first fix,** found by an independent tester (a model): it charged the mean without a refusal. One call that returned 1 MB got 353 of the next 500 small calls refused in an idle cluster, and other clients' `SET`s too.
+The table is of that version.
+
+**Tests.** `TestLargeEntriesWithoutAnOverloadGetNoCallRefused`, `TestLeaderLimitsUnforeseenLargeEntries` and `TestOriginLimitsScriptsThatWriteLargeValues`. The latter now overloads the leader with the script before its burst. It had expected the origin to refuse
 the first calls of an unknown script, which look like those of a small one.
 
 **Cost.** These scripts complete at the rate of `SET`s of their size: about 65 in the 4 s instead of 176, against 50 for `SETRANGE`. The leader's limit also applies to commands such as `EXPIRE` on large values.
-A script that is usually large gets its small calls refused as early.
+After such an overload, the script gets its small calls refused as early.

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasekv/leasekv/internal/core/consensus"
 	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
@@ -18,16 +20,30 @@ const expandedValueSize, expandingWriteCount, expansionMemoryBytes = 1_000_000, 
 
 const expandingScriptFormat = "EVAL return(redis.call('SETRANGE',KEYS[1],ARGV[1],'x')) 1 key%d 999999"
 
+// overloadLeader executes count writes, and then has one refused for the size of its entry.
+func (c *testCluster) overloadLeader(format string, count int) {
+	submitWrite := func(index int) string {
+		return c.awaitReply(c.nodes[testVoterCount].submitCommand(bytes.Fields(fmt.Appendf(nil, format, index))...))
+	}
+	for index := range count {
+		submitWrite(index)
+	}
+	if count > 0 {
+		expansions := &c.findNode(consensus.Leader).engine.leadership.largeExpansions
+		expansions.totalBytes += math.MaxInt32
+		require.Equal(c.t, string(replyLeaderOverloaded), submitWrite(count))
+		expansions.totalBytes -= math.MaxInt32
+	}
+}
+
 // measureAcceptedValueBytes submits a burst of writes that each create a value of expandedValueSize bytes, and returns the
-// total size of those that the origin does not refuse at once. format has a verb for the number of the key. earlierCount such writes precede the burst.
+// total size of those that the origin does not refuse at once. format has a verb for the number of the key. earlierCount is for overloadLeader, which precedes the burst.
 func measureAcceptedValueBytes(t *testing.T, format string, earlierCount int) (size int) {
 	c := newTestCluster(t)
 	c.runFor(time.Second)
 	origin := c.nodes[testVoterCount]
 	origin.engine.options.MemoryBytes = expansionMemoryBytes
-	for index := range earlierCount {
-		c.awaitReply(origin.submitCommand(bytes.Fields(fmt.Appendf(nil, format, index))...))
-	}
+	c.overloadLeader(format, earlierCount)
 	var replies []*string
 	for index := range expandingWriteCount {
 		replies = append(replies, origin.submitCommand(bytes.Fields(fmt.Appendf(nil, format, index))...))
@@ -55,14 +71,29 @@ func TestLargeEntriesOfOneScriptLimitNoOtherScript(t *testing.T) {
 	origin := c.nodes[testVoterCount]
 	origin.engine.options.MemoryBytes = expansionMemoryBytes
 	var replies []*string
-	for range 2 {
-		c.awaitReply(origin.submitCommand(bytes.Fields(fmt.Appendf(nil, expandingScriptFormat, 0))...))
-	}
+	c.overloadLeader(expandingScriptFormat, 2)
 	for range expandingWriteCount {
 		replies = append(replies, origin.submitCommand(bytes.Fields([]byte("EVAL return(redis.call('SET',KEYS[1],'x')) 1 small"))...))
 	}
 	for _, reply := range replies {
 		require.Equal(t, "+OK\r\n", c.awaitReply(reply))
+	}
+}
+
+func TestLargeEntriesWithoutAnOverloadGetNoCallRefused(t *testing.T) {
+	c := newTestCluster(t)
+	c.runFor(time.Second)
+	origin := c.nodes[testVoterCount]
+	origin.engine.options.MemoryBytes = expansionMemoryBytes
+	for index := range 3 {
+		c.awaitReply(origin.submitCommand(bytes.Fields(fmt.Appendf(nil, expandingScriptFormat, index))...))
+	}
+	var replies []*string
+	for range expandingWriteCount {
+		replies = append(replies, origin.submitCommand(bytes.Fields([]byte(strings.Replace(expandingScriptFormat, "key%d 999999", "small 0", 1)))...))
+	}
+	for _, reply := range replies {
+		require.Equal(t, ":1\r\n", c.awaitReply(reply))
 	}
 }
 

@@ -125,8 +125,8 @@ type originState struct {
 	forwardRefusals      recentMap[forwardPath, forwardRefusal]
 	// refusedIndexes has the lowest Index that was refused, by the ID of a command.SequencePosition.
 	refusedIndexes recentMap[uint64, uint64]
-	// scriptExpansions has bytes, by command.Request.HashScripts.
-	scriptExpansions recentMap[uint64, int]
+	// scriptExpansions is indexed by command.Request.HashScripts.
+	scriptExpansions recentMap[uint64, scriptExpansion]
 
 	payloadBuffer []byte // The reused array of encodePayload.
 }

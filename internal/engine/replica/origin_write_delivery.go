@@ -85,8 +85,8 @@ func (op *operation) getExpectedSize() int {
 func (op *operation) recordDelivery(committed *rangelog.Entry) {
 	e, leader := op.replica.engine, op.replica.writeTarget
 	e.origin.proposalWindow.ConfirmWrites(e.clock.now, op.offset)
+	op.recordScriptExpansion(committed)
 	if !op.request.IsBlind && !bytes.Equal(committed.Reply, replyLeaderOverloaded) {
-		op.recordScriptExpansion(committed)
 		e.origin.recentExpansion.AddSample(e.clock.now, len(committed.Data)-op.request.GetSize())
 	}
 	e.origin.proposalWindow.RecordDelay(op.getExpectedSize(), e.clock.now.Sub(op.firstSentAt))
