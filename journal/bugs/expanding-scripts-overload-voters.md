@@ -23,7 +23,7 @@ Four nodes of 256 MiB on four CPUs, with round trips of 200 ms, for 4 s:
 One entry of the last script exceeds a leader's limit by itself, and three leaders then still outrun the origin's feed during the first calls.
 
 **A regression of the first fix,** found by an independent tester (a model): it charged the mean without a refusal. One call that returned 1 MB got 353 of the next 500 small calls refused in an idle cluster, and other clients' `SET`s too.
-The table is of that version.
+The table is of that version. With the present one, that tester's script had no refusal, and one run of each 1 MB script had no `UNCERTAIN` and at most 214 MiB.
 
 **Tests.** `TestLargeEntriesWithoutAnOverloadGetNoCallRefused`, `TestLeaderLimitsUnforeseenLargeEntries` and `TestOriginLimitsScriptsThatWriteLargeValues`. The latter now overloads the leader with the script before its burst. It had expected the origin to refuse
 the first calls of an unknown script, which look like those of a small one.

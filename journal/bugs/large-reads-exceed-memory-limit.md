@@ -20,9 +20,12 @@ Three voters of 256 MiB on four CPUs, with three rounds of 1,500 connections at 
 | `MGET` of two such values, after 100 MiB of writes | 1,913, 51% | 256, 34% |
 | `MGET` of 20 values of 50 KB | 382, with permits for the disk alone | 191 to 215, 98% |
 
+Reads that follow a write of their connection take two other paths. A batch of reads that had waited for the clock retained every reply until its last read, and a queued read of cached records took no permit.
+With those fixed too, such loads peaked at 147 MiB instead of 348 and 325.
+
 **Failed attempts.** With one permit for each slot of an `MGET`, the first values filled the budget while the second ones waited, and 23 of 4,500 succeeded.
 Dropping the buffers only while a read waited for a permit left the last row at 281 to 363 MiB.
 
-**Tests.** `internal/redis/resp/large_read_test.go`.
+**Tests.** `internal/redis/resp/large_read_test.go` and `TestBatchRetainsNoFinishedRead`.
 
 **Cost.** More reads time out in such an overload. An uncached read looks its keys up in the index twice. With 1 to 200 connections, the rate of large `GET`s was the same within the noise of two alternating runs.
