@@ -39,3 +39,5 @@
 | [`proxy-discards-large-replies`](bugs/proxy-discards-large-replies.md) | `TestLargeReadsBetweenWritesOfTheirSlotSucceed` | Attempt failed | Partly fixed |
 | [`proxy-large-reads-exceed-answer-timeout`](bugs/concurrent-large-reads-time-out.md) | `TestReadsBehindASlowTransferOfLargeRepliesWaitForIt` | Argued only | Replies keep their order, so the alternative is the refusal that this wait replaced |
 | [`copy-of-running-voter-fails`](bugs/copy-of-running-voter-fails.md) | `TestCopySucceedsDuringStampRenewal` | Attempt failed | Three forms, in a prototype outside the product |
+| `expiring-write-delays-freeze-reads` | `TestWriteOfAnExpiringKeyDoesNotDelayReadsOfAFreeze` | No attempt |  |
+| [`slow-message-delays-lease-packets`](message-cost.md) | `TestPrioritySocketReceivesDuringSlowHandlerOfSmallBatch` | No attempt | The price of one reader for all sockets |
