@@ -68,6 +68,9 @@ func (v *voter) validateAppendResponse(m *consensus.Message) error {
 // validateRecoveryAnswer checks that the answer describes a log, or none, and that its entries can be a part of that log.
 func validateRecoveryAnswer(answer *message.RecoveryAnswer) error {
 	suffix := rangelog.Log{Base: answer.Base.Position, Decoded: answer.Entries}
+	if suffix.GetLastIndex() < suffix.Base.Index {
+		return fmt.Errorf("the indexes of %d entries after index %d of a recovery answer overflow", len(suffix.Decoded), suffix.Base.Index)
+	}
 	hasSuffix := suffix.GetLast() != storage.Position{} || len(suffix.Decoded) > 0
 	switch {
 	case answer.CommitIndex > answer.Last.Index:
