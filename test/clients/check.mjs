@@ -74,13 +74,18 @@ async function connectNodeRedis({ createClient, createCluster }, isReader) {
 }
 
 // interceptIncrementReply passes the next connection that sends an INCR to handleReply, in place of delivering the reply.
+// It delivers the replies to earlier PINGs, which do not wait for the INCR's commit.
 function interceptIncrementReply(handleReply) {
   const write = net.Socket.prototype.write;
   net.Socket.prototype.write = function (data, ...rest) {
     if (/\r\nincr\r\n/i.test(data)) {
       net.Socket.prototype.write = write;
+      const emit = net.Socket.prototype.emit.bind(this);
       this.emit = function (event, ...values) {
-        if (event !== "data") return net.Socket.prototype.emit.call(this, event, ...values);
+        if (event !== "data") return emit(event, ...values);
+        const [pongs] = /^(\+PONG\r\n)*/.exec(values[0]);
+        if (pongs) emit(event, Buffer.from(pongs));
+        if (pongs.length === values[0].length) return true;
         delete this.emit;
         return handleReply(this);
       };
@@ -122,6 +127,7 @@ async function checkCommands() {
   assert.equal(await writer.incrementInTransaction(spent), 71);
 
   interceptIncrementReply((socket) => socket.destroy());
+  if (!isCluster) writer.client.ping().catch(ignoreError); // The periodic PING can also be in progress.
   await assert.rejects(writer.client.incr(spent), "INCR was resent after a connection loss");
   assert.equal(await reader.client.get(spent), "72");
 

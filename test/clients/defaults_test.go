@@ -1,14 +1,11 @@
 package clients
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
-	"errors"
 	"io"
 	"net"
 	"slices"
-	"sync/atomic"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -30,62 +27,36 @@ func TestDefaultClientWritesOnceOrIsRefused(t *testing.T) {
 	runChecksThroughProxy(t, executable, target, checks)
 }
 
-// replyLosingConnection closes in place of delivering the reply to an INCR, once.
-type replyLosingConnection struct {
-	net.Conn
-	isArmed        *atomic.Bool
-	losesNextReply atomic.Bool
-}
-
-func (c *replyLosingConnection) Write(data []byte) (int, error) {
-	if bytes.Contains(bytes.ToUpper(data), []byte("\r\nINCR\r\n")) && c.isArmed.Swap(false) {
-		c.losesNextReply.Store(true)
-	}
-	return c.Conn.Write(data)
-}
-
-func (c *replyLosingConnection) Read(buffer []byte) (int, error) {
-	size, err := c.Conn.Read(buffer)
-	if c.losesNextReply.Load() {
-		return 0, errors.Join(io.EOF, c.Close())
-	}
-	return size, err
-}
-
 func checkDefaultGoRedis(t *testing.T, target endpoint) {
-	var isArmed atomic.Bool
 	options := &redis.UniversalOptions{
 		Addrs: target.Addresses[:1], IsClusterMode: target.IsCluster, Username: target.Username, Password: target.Password, TLSConfig: target.tlsConfig,
 		Dialer: func(ctx context.Context, _, address string) (net.Conn, error) {
-			connection, err := target.dialAddress(ctx, address, target.tlsConfig)
-			return &replyLosingConnection{Conn: connection, isArmed: &isArmed}, err
+			return target.dialAddress(ctx, address, target.tlsConfig)
 		},
 	}
 	ctx, client, key := t.Context(), redis.NewUniversalClient(options), "{"+target.Prefix+"}"
 	defer client.Close()
-	isArmed.Store(true)
+	target.isDropArmed.Store(true)
 	require.ErrorContains(t, client.Incr(ctx, key).Err(), `ClientName: "no-resends"`)
-	require.False(t, isArmed.Swap(true))
+	require.False(t, target.isDropArmed.Swap(true))
 	requireResult(t, "1")(client.Do(ctx, "ONCE", key+":id", 60, "INCR", key).Result())
-	require.False(t, isArmed.Load())
+	require.False(t, target.isDropArmed.Load())
 	_, err := client.TxPipelined(ctx, func(pipeline redis.Pipeliner) error { return pipeline.Incr(ctx, key).Err() })
 	require.ErrorContains(t, err, "no-resends")
 	requireResult(t, "1")(client.Get(ctx, key).Result())
 }
 
 func checkDefaultValkeyGo(t *testing.T, target endpoint) {
-	var isArmed atomic.Bool
 	client, err := valkey.NewClient(valkey.ClientOption{
 		InitAddress: slices.Clone(target.Addresses[:1]), ForceSingleClient: !target.IsCluster,
 		Username: target.Username, Password: target.Password, TLSConfig: target.tlsConfig,
 		DialCtxFn: func(ctx context.Context, address string, _ *net.Dialer, tlsConfig *tls.Config) (net.Conn, error) {
-			connection, err := target.dialAddress(ctx, address, tlsConfig)
-			return &replyLosingConnection{Conn: connection, isArmed: &isArmed}, err
+			return target.dialAddress(ctx, address, tlsConfig)
 		},
 	})
 	require.NoError(t, err)
 	defer client.Close()
-	isArmed.Store(true)
+	target.isDropArmed.Store(true)
 	require.ErrorIs(t, client.Do(t.Context(), client.B().Incr().Key(target.Prefix).Build()).Error(), io.EOF)
 	requireResult(t, "1")(client.Do(t.Context(), client.B().Get().Key(target.Prefix).Build()).ToString())
 }

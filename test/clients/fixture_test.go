@@ -10,6 +10,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -42,7 +43,7 @@ type endpoint struct {
 	tlsConfig              *tls.Config
 	directory              string
 	clusterClientAddresses []string
-	// isDropArmed makes a connection close right after it has sent an INCR, once.
+	// isDropArmed makes a connection lose the reply to an INCR, once.
 	isDropArmed *atomic.Bool
 }
 
@@ -124,24 +125,30 @@ func startCluster(t *testing.T, executable string, layout siteLayout) endpoint {
 	return target
 }
 
+// droppingConnection closes in place of delivering the reply to an INCR that it sends while isArmed is set.
 type droppingConnection struct {
 	net.Conn
-	isArmed *atomic.Bool
+	isArmed        *atomic.Bool
+	losesNextReply atomic.Bool
 }
 
-func (c droppingConnection) Write(data []byte) (int, error) {
-	size, err := c.Conn.Write(data)
-	if bytes.Contains(bytes.ToUpper(data), []byte("\r\nINCR\r\n")) && c.isArmed.CompareAndSwap(true, false) {
-		_ = c.Close()
+func (c *droppingConnection) Write(data []byte) (int, error) {
+	if bytes.Contains(bytes.ToUpper(data), []byte("\r\nINCR\r\n")) && c.isArmed.Swap(false) {
+		c.losesNextReply.Store(true)
 	}
-	return size, err
+	return c.Conn.Write(data)
 }
 
 // refusedValue is a value whose reply a droppingConnection replaces with a refusal of the same size.
 const refusedValue = "replaced by refusal"
 
-func (c droppingConnection) Read(buffer []byte) (int, error) {
+// Read delivers the reply to valkey-go's periodic PING, which does not wait for the commit of a later INCR.
+func (c *droppingConnection) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer)
+	if c.losesNextReply.Load() && string(buffer[:size]) != "+PONG\r\n" {
+		_ = c.Close()
+		return 0, io.EOF
+	}
 	return copy(buffer, bytes.ReplaceAll(buffer[:size], []byte("$19\r\n"+refusedValue), []byte("-TRYAGAIN_PIPELINED test"))), err
 }
 
@@ -155,7 +162,7 @@ func (e endpoint) dialAddress(ctx context.Context, address string, tlsConfig *tl
 	if err != nil {
 		return nil, err
 	}
-	return droppingConnection{connection, e.isDropArmed}, nil
+	return &droppingConnection{Conn: connection, isArmed: e.isDropArmed}, nil
 }
 
 func buildExecutable(t *testing.T) string {
