@@ -4,9 +4,7 @@ package e2e
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,7 +20,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -60,108 +57,6 @@ func runInOwnNetwork(t *testing.T) (isInside bool) {
 	}
 	require.NoError(t, err)
 	return false
-}
-
-const protocolOffset, tcpFlagsOffset, synFlag = 9, 13, 2
-
-// packetEndpoint is a TCP or UDP socket on the loopback interface. Connections of different processes can share a local port.
-type packetEndpoint struct {
-	protocol byte
-	// remotePort is zero for a listener or an unconnected socket.
-	port, remotePort uint16
-}
-
-// markerCapture counts the packets with marker that each site's process sends or receives.
-type markerCapture struct {
-	t       *testing.T
-	cluster *devcluster.Cluster
-	marker  string
-	// sitesByEndpoint has "" for a socket of a client.
-	sitesByEndpoint    map[packetEndpoint]string
-	packetCountsBySite map[string]int
-}
-
-// startCapture returns a function that ends the capture and returns the counts.
-func startCapture(t *testing.T, cluster *devcluster.Cluster, marker string) func() map[string]int {
-	descriptor, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, int(binary.NativeEndian.Uint16([]byte{unix.ETH_P_IP >> 8, 0})))
-	require.NoError(t, err)
-	require.NoError(t, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 256<<20))
-	socket, capture := os.NewFile(uintptr(descriptor), "capture"), &markerCapture{t, cluster, marker, map[packetEndpoint]string{}, map[string]int{}}
-	var reader sync.WaitGroup
-	var inspectedCount, datagramCount atomic.Int64
-	reader.Go(func() {
-		buffer := make([]byte, 1<<17)
-		for size, err := socket.Read(buffer); err == nil; size, err = socket.Read(buffer) {
-			if capture.inspectPacket(buffer[:size]); buffer[protocolOffset] == unix.IPPROTO_UDP {
-				datagramCount.Add(1)
-			}
-			inspectedCount.Add(1)
-		}
-	})
-	return func() map[string]int {
-		statistics, err := unix.GetsockoptTpacketStats(descriptor, unix.SOL_PACKET, unix.PACKET_STATISTICS)
-		require.NoError(t, err)
-		require.Zero(t, statistics.Drops, "the capture has lost packets")
-		require.Eventually(t, func() bool { return inspectedCount.Load() >= int64(statistics.Packets) }, time.Minute, 10*time.Millisecond)
-		require.NoError(t, socket.Close())
-		reader.Wait()
-		require.Zero(t, datagramCount.Load(), "the capture cannot search UDP packets")
-		t.Logf("of %d packets, these have the keyspace's data, by site: %v", statistics.Packets, capture.packetCountsBySite)
-		return capture.packetCountsBySite
-	}
-}
-
-func (c *markerCapture) inspectPacket(packet []byte) {
-	protocol, segment := packet[protocolOffset], packet[packet[0]&0xf*4:]
-	source := packetEndpoint{protocol, binary.BigEndian.Uint16(segment), binary.BigEndian.Uint16(segment[2:])}
-	destination := packetEndpoint{protocol, source.remotePort, source.port}
-	if protocol == unix.IPPROTO_TCP && segment[tcpFlagsOffset] == synFlag { // Another process may have had the port.
-		delete(c.sitesByEndpoint, source)
-	}
-	if !bytes.Contains(segment, []byte(c.marker)) {
-		return
-	}
-	for _, endpoint := range []packetEndpoint{source, destination} {
-		if _, isKnown := c.sitesByEndpoint[endpoint]; !isKnown {
-			c.sitesByEndpoint[endpoint] = ""
-			c.findSocketOwners()
-		}
-		site := cmp.Or(c.sitesByEndpoint[endpoint], c.sitesByEndpoint[packetEndpoint{protocol, endpoint.port, 0}])
-		if c.packetCountsBySite[site]++; site != "" && !slices.Contains(indiaSites, site) && c.packetCountsBySite[site] <= 3 {
-			c.t.Logf("site %s has socket %+v of a packet from port %d: %.600q", site, endpoint, source.port, segment)
-		}
-	}
-}
-
-// findSocketOwners skips a process that has just ended.
-func (c *markerCapture) findSocketOwners() {
-	system, _ := procfs.NewDefaultFS()
-	manifest, err := devcluster.LoadManifest(c.cluster.Directory)
-	if err != nil {
-		return
-	}
-	sitesByTarget := map[string]string{}
-	for _, node := range manifest.Nodes {
-		if process, err := system.Proc(node.PID); err == nil {
-			targets, _ := process.FileDescriptorTargets()
-			for _, target := range targets {
-				sitesByTarget[target] = node.Site
-			}
-		}
-	}
-	addSocket := func(protocol byte, port, remotePort, inode uint64) {
-		if site, isFound := sitesByTarget[fmt.Sprintf("socket:[%d]", inode)]; isFound {
-			c.sitesByEndpoint[packetEndpoint{protocol, uint16(port), uint16(remotePort)}] = site
-		}
-	}
-	streams, _ := system.NetTCP() //nolint:staticcheck // Its replacement needs another module.
-	for _, socket := range streams {
-		addSocket(unix.IPPROTO_TCP, socket.LocalPort, socket.RemPort, socket.Inode)
-	}
-	datagrams, _ := system.NetUDP()
-	for _, socket := range datagrams {
-		addSocket(unix.IPPROTO_UDP, socket.LocalPort, socket.RemPort, socket.Inode)
-	}
 }
 
 func listFilesWithMarker(t *testing.T, node devcluster.Node, marker string) (paths []string) {
