@@ -57,3 +57,8 @@ One run of `44cf3c32` on other machines, of which the median lost 6 to 16% to st
 The check limit held at 24 of the 40 sites, and the history had no violation, with a clock error of 50 ms allowed. In all, 390 of 782,000 writes and 3,907 of 13 million checks failed, the latter all at London.
 There one voter machine lost its connections in the last seconds of the load, after a burst of steal, and had not recovered two minutes later. Its read-back failed. Its dials still saturated its tunnel, so they [now back off](bugs/dials-prolong-congestion.md).
 Under such loss a node also concludes that TCP is blocked, and closes all connections to that peer, which adds dials. That is unchanged.
+
+## The third question
+
+The budget of parity and the backoff of dials both changed after the second run. Does the cluster still carry a tenth of the peak, and does a voter's machine that loses all its connections now return?
+The cluster is the same, since the congestion needs that many peers for each machine.
