@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"time"
@@ -83,8 +84,12 @@ func (e Endpoint) OpenResponse(ctx context.Context, method, path string, body an
 	if body != nil { // A node that refuses the request closes the connection, and a write of the body would then hide the refusal.
 		request.Header.Set("Expect", "100-continue")
 	}
+	// The context that a transport passes outlives the request, so each request to a silent node would leave a socket.
+	dial := func(_ context.Context, network, address string) (net.Conn, error) {
+		return e.Access.DialContext(ctx, network, address)
+	}
 	// The transport ignores proxy variables, and keeps no idle connection that a node restart could invalidate.
-	httpClient := http.Client{Transport: &http.Transport{DisableKeepAlives: true, ExpectContinueTimeout: RequestTimeout, DialTLSContext: e.Access.DialContext}}
+	httpClient := http.Client{Transport: &http.Transport{DisableKeepAlives: true, ExpectContinueTimeout: RequestTimeout, DialContext: dial, DialTLSContext: dial}}
 	response, err := httpClient.Do(request)
 	if err != nil {
 		return nil, err
