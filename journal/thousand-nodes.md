@@ -62,3 +62,31 @@ Under such loss a node also concludes that TCP is blocked, and closes all connec
 
 The budget of parity and the backoff of dials both changed after the second run. Does the cluster still carry a tenth of the peak, and does a voter's machine that loses all its connections now return?
 The cluster is the same, since the congestion needs that many peers for each machine.
+
+One run of `a012db5e`, with up to 52% of steal, which held 580 cores for 10 minutes. **The congestion is not fixed.**
+
+| | Measured |
+|---|---|
+| Preload of 150,000 keys | 21 s. In its worst 10 s, 30% of the readiness probes failed |
+| Reads and writes that succeeded, a second | 296,832 and 5,954, without a violation |
+| Unready nodes during the load | 47 to 70 |
+| A voter's machine cut off for 15 s | Its sampled node was ready within 10 s of the end |
+| Failed requests | 135,128 checks and 7,921 writes. Two congested voter machines and the one that was cut off had all the failed checks that the generators had logged 5 s before the end, and all but 53 of the writes |
+
+The two machines became congested without a fault, in the warm-up and at second 28, while they lost about a third of their CPU time. They recovered about 115 and 60 s after the load had ended. The read-back of one timed out before that.
+One was examined while it was congested:
+
+| On that machine, with six voters | Before | Congested |
+|---|---|---|
+| Outgoing TCP connections a second | 1 to 16 | 2,000 to 3,900, and later 400 |
+| Incoming ones that were reset before their handshake ended, a second | | 5,300, with 24,000 pending |
+| TCP segments received a second, and datagrams | | 93,000, including those within the machine; 10,500 |
+| The tunnel's core | | Fully used |
+
+Three mechanisms add packets to such a machine. Their shares are not measured:
+
+1. Dials are paced only for a silent peer. One that acknowledges datagrams is dialled every 90 ms on each channel, since a failed dial counts as blocked TCP, and then closes every connection with it.
+2. Streams fall back to TCP, which the log reported over 2,500 times. Between sites its segments have 1,232 bytes, where the datagrams had 8,952. That multiplies the packets only on a network with jumbo frames.
+3. Dials of the admin port [outlived their requests](bugs/admin-dial-outlives-request.md). That is fixed.
+
+The first two treat a congested path as a filtered one. A node could tell them apart, because congestion affects all its peers in both protocols, but its peers cannot. No such change was built: it alters the detection of blocked paths, and only this cluster shows the congestion.

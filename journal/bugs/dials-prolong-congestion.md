@@ -8,7 +8,7 @@ Before the bootstrap, 997 of the 1,000 nodes were congested and the median machi
 **Cause.** A dial starts another attempt every 90 ms, so that a partition ends quickly. But each channel dialled by itself, with a second dial to measure the segment size: up to 78 attempts a second for each peer, from both sides.
 Once those queue for longer than their timeout, none succeeds. Before the bootstrap, each channel also repeated a whole TLS handshake every 90 ms.
 
-**Fix.** The dials of one peer share one repeated attempt in each 90 ms. Any connection to or from that peer grants each of them one more. A second run still had one such machine, at 4,400 connections a second, so the interval now also grows to 1/32 of the outage, up to 1 s. No run has tried that.
+**Fix.** The dials of one peer share one repeated attempt in each 90 ms. Any connection to or from that peer grants each of them one more. A second run still had one such machine, at 4,400 connections a second, so the interval now also grows to 1/32 of the outage, up to 1 s. [A third run](../thousand-nodes.md#the-third-question) still had two, which recovered after minutes.
 Handshakes without a cluster ID back off to one a second, until the node joins.
 
 A tester (a model) then measured writes that resumed after up to 3.1 s instead of 2.4, when a majority needed a link that had been cut for 35 s. Dials between voters are therefore not paced, and it is now up to 2.2 s.
