@@ -26,6 +26,8 @@ const (
 	// maxRepairCount bounds the repairs of one process. Wider damage is fetched faster as whole ranges.
 	// A salvaged store would be salvaged again, so there it bounds only repairState.records.
 	maxRepairCount = 256
+	// maxRetainedRecordBytes bounds a record that stays in repairState.records after its append, so that they total 1 MiB.
+	maxRetainedRecordBytes = 4 << 10
 	// maxMatchCount bounds the records of one RecordID, of which there are several only for chosen keys.
 	maxMatchCount = 8
 	// maxFetchedBytes bounds the records that are being fetched. They share a link, and could delay the start of a reply until its timeout.
@@ -73,8 +75,8 @@ func (id RecordID) matchesChecksum(candidate record.Record) bool {
 // repairState lets several readers, and cursors that predate a repair, meet the same damage.
 type repairState struct {
 	mutex         sync.Mutex
-	records       map[record.LogAddress]*replacement
-	fetches       singleflight.Group // By address.
+	records       map[record.LogAddress]*replacement // Nil after releaseRecord.
+	fetches       singleflight.Group                 // By address.
 	fetchedBytes  *semaphore.Weighted
 	isScrubbing   atomic.Bool
 	isInterrupted atomic.Bool // By Options.Stopping.
@@ -82,6 +84,13 @@ type repairState struct {
 	startedFetchCount, endedFetchCount atomic.Int64
 	// overdueAppendCount appends have lasted for over maxRepairAppendWait.
 	overdueAppendCount atomic.Int32
+}
+
+// releaseRecord follows the append of the replacement of address. The index then leads readers to that, and repairedEntries cursors.
+func (r *repairState) releaseRecord(address record.LogAddress) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.records[address] = nil
 }
 
 // replacement is another store's copy of a damaged record.
@@ -305,6 +314,9 @@ func (s *Store) attemptFetch(rangeID topology.RangeID, holder *segment, source r
 			if err == nil {
 				slog.Error("replaced a damaged record by the copy of another node; check the disk", "path", s.getPath(holder.getName()), "offset", source.GetOffset())
 				s.startScrub(holder, source.GetOffset())
+				if len(encoded) > maxRetainedRecordBytes {
+					s.repairs.releaseRecord(holder.getAddress(source.GetOffset()))
+				}
 			}
 			return err
 		})}

@@ -438,3 +438,37 @@ func repairOverSlowLink(t *testing.T, value []byte) {
 		})
 	})
 }
+
+func TestLargeRepairedRecordsDoNotStayInMemory(t *testing.T) {
+	const keyCount = 10
+	damaged, intact, value := newHarness(t, true), newHarness(t, true), make([]byte, 64<<10)
+	for _, h := range []*harness{damaged, intact} {
+		writes := buildWrites(0, keyCount, storage.Record{Version: 1, Value: value, Exists: true})
+		require.NoError(t, h.store.Apply([]storage.Update{{Writes: writes, Applied: storage.Position{Term: 1, Index: 1}}}))
+	}
+	damaged.Restart()
+	store := damaged.store
+	for index := range keyCount {
+		source, holder, _ := store.findRecord(0, store.getFingerprint(getKey(index)))
+		_, err := holder.file.WriteAt([]byte("damage"), source.GetOffset()+1000)
+		require.NoError(t, err)
+	}
+	store.options.FetchRecords = intact.store.ReadRecords
+	earlier, err := store.OpenCursor(0, 0)
+	require.NoError(t, err)
+	defer earlier.Close()
+	for index := range keyCount {
+		requireValue(t, store, index, value)
+	}
+	store.workers.Wait()
+	require.Len(t, store.repairs.records, keyCount, "each counts toward maxRepairCount")
+	for _, retained := range store.repairs.records {
+		require.True(t, retained == nil)
+	}
+	for range keyCount {
+		write, isValid, err := earlier.Next()
+		require.NoError(t, err)
+		require.True(t, isValid)
+		require.Equal(t, value, write.Value)
+	}
+}
