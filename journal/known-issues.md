@@ -35,6 +35,7 @@
 |---|---|---|---|
 | [`overload-delays-urgent-writes`](admission-queue.md#the-latency-of-urgent-writes) | `TestOverloadDelaysNoUrgentWrite`, `TestHotSlotFailsNoUrgentWriteAtALaggingHolder` | Attempt failed |  |
 | [`full-index-refuses-overwrites`](bugs/full-index-refuses-overwrites.md) | `TestFullIndexRefusesNoOverwrite` | Attempt failed |  |
+| [`first-large-scripts-get-uncertain`](bugs/expanding-scripts-overload-voters.md#what-remains) | `TestFirstCallsOfALargeScriptGetNoUncertainReply`, `TestOriginLimitsScriptsThatWriteLargeValues` | Attempt failed | It limited such writes on every network |
 | [`timeout-waits-for-silent-node`](bugs/changes-timeout-ends-late.md) | `TestReadFromSilentNodeEndsAtTimeout` | Attempt failed | Fixed for the start and for `export` |
 | [`proxy-discards-large-replies`](bugs/proxy-discards-large-replies.md) | `TestLargeReadsBetweenWritesOfTheirSlotSucceed` | Attempt failed | Partly fixed |
 | [`proxy-large-reads-exceed-answer-timeout`](bugs/concurrent-large-reads-time-out.md) | `TestReadsBehindASlowTransferOfLargeRepliesWaitForIt` | Argued only | Replies keep their order, so the alternative is the refusal that this wait replaced |

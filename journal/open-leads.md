@@ -51,7 +51,7 @@ These were tried on later builds:
 - One of 14 overloaded bulk loads got a single `TRYAGAIN`.
 - By reading, a large cached read that waits for its permit blocks its connection's other commands, so that writes of other slots can time out.
 - A follower learns of a new keyspace 2 s late. `node replace` under the same name drops a certificate's extra hosts. Commands and imports read a password file only once.
-- Repaired records stay in memory for the cursors that predate them: up to 256, of up to 1 MiB each. A limit in bytes would declare a small node's store corrupt sooner, so none was added. The dictionary's sampler takes up to 2 MiB for each shard and keyspace, and the cache of plain values 4 MiB, whatever `memory_limit` is.
+- The dictionary's sampler takes up to 2 MiB for each shard and keyspace, the cache of plain values 4 MiB, and repaired records 1 MiB, whatever `memory_limit` is.
 - Reads that a neighbor forwards to a restarted voter can fail if that voter needs over 0.7 s to reach the others (reproduced, as at b1d367f).
 - Around SIGTERM restarts with two nodes a site on shared CPUs, reads of idle keys took over 100 ms in 6 of 25 episodes, against 2 of 25 at b1d367f. One proxied `DEL` was answered after 4.28 s.
 - Beside 200 connections that write values of 1 MB, 98% of small ordinary writes were refused on real processes. [The fix](saturated-voters.md#large-writes) is measured only in the simulator, and does not protect small writes that are pipelined.
@@ -104,9 +104,8 @@ These were tried on later builds:
 
 - Without `--require-targets`, the fault suite allows 1 s beyond the bounds of 2 s and 4 s. Only the simulator limits bandwidth, cuts one node's WAN path, or injects a fault at each step of a voter change.
 - The clock check of a new voter is untested in keyspaces of five voters. The cost of the hypervisor call in each read of a KVM guest is unmeasured.
-- These markers accept more than their issue names: any error for `copy-of-running-voter-fails`, `full-index-refuses-overwrites` and `proxy-discards-large-replies`; any unreadiness for `node-knows-no-current-peer` and `forwarded-reads-keep-node-excluded`;
-  any violation of one kind for the three of `recovery_limits_test.go`; and any size of the miss for those that bound a time or a count.
-- No test covers a node's limit on the first burst of a script that writes large values, or long scripts in bulk mode without mocks. `TestValueEntersEachSiteOnce` measures two lease periods, and can miss a rare suspension of a relay.
+- The markers of `full-index-refuses-overwrites` and `timeout-waits-for-silent-node` accept any size of the miss, which depends on the machine. That of `forwarded-reads-keep-node-excluded` accepts any unreadiness.
+- Some simulations pass only with their seed. Of seeds 2 to 6, all fail `TestNewLeaderSendsALargeEntryOnce` with a second copy from the leader, two miss a bound of `TestOverloadDelaysNoUrgentWrite` by under 1%, and seed 3 fails 191 writes of `TestPartitionBesideStarvedVoters`.
 - `stalltest` repeats a test whose process was stalled, so on a starved machine it can hide an intermittent bug.
 - The simulator does not check the confirmation of users. Only scripted scenarios trip its check of usable copies when a guard is removed; 400 random seeds do not.
 - With its default value size, `TestLargeStoreKeepsEveryKey` also passes at 15a9483. `TestLargeStoreReplaysItsHints` does not.

@@ -44,7 +44,8 @@ Two estimators of the rate failed:
 | The largest delivery rate during one write's latency, as in BBR | Replies arrive in bursts, so the window reached twice its target. Two of four proxied loads had failures |
 
 **Tests.** `bulk_window_test.go`, `TestBulkPipelineOfSmallCommandsOutlastsSlowAdmission` and `TestBulkLoadSendsFewWritesOfUnknownWorkUntilSomeComplete`.
-`TestBulkScriptsWaitForTheirBudget` was removed. It expected the engine to refuse no bulk script, but a script that waits at the leader delays other writes, so the leader still refuses it and the connection resubmits it.
+A script that waits at the leader delays other writes, so the leader still refuses it and the connection resubmits it. `TestBulkScriptsWaitForTheirBudget` does the same in the simulator.
+`TestBulkPipelineOfLongScriptsRunsEachOnceAndInOrder` uses a real node, and fails without bulk mode.
 
 **Cost.** The script load completes 200 scripts a second instead of 260. A new load needs more round trips: 1,000 `EXPIRE`s of small values took 0.6 to 0.7 s instead of 0.2 s.
 The window cannot foresee that one command's values become much larger within a load.

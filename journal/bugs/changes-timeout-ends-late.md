@@ -23,3 +23,4 @@ A tester (a model) of it showed a worse bug. If the nodes returned 50 s into the
 `TestConnectToSilentNodeEndsAtTimeout` and `TestExportFromSilentNodeEndsAtTimeout` were expected failures.
 
 **Open** (`timeout-waits-for-silent-node`): a running read counts only from its first failure. `TestReadFromSilentNodeEndsAtTimeout`.
+A strict limit would also count the silence of a node that is opening a large snapshot, or of one paused node before its failover, and so end reads that now succeed with a short `--timeout`.

@@ -27,6 +27,6 @@ The p99 of the reads at the other nodes was no worse. The changes were not measu
 **Not changed.** Suspensions are about as frequent, so such a site still fetches up to two copies over the WAN: its relay is really late. The duplicates beside stalling voters come from backup sources, which keep the reads from waiting.
 The 30 suspensions of a node in the run with 300 million keys were not reproduced.
 
-**Tests.** `TestStealAtHoldersDuplicatesFewEntries` had 49%. `TestValueEntersEachSiteOnce` has its original load again, 500 values of 8 KiB a second for two periods, and passes with it.
+**Tests.** `TestStealAtHoldersDuplicatesFewEntries` had 49%. `TestValueEntersEachSiteOnce` has its original load again, 500 values of 8 KiB a second for two periods, and passes with it. Its second case measures ten periods.
 
 **Cost.** After a long suspension the ranges return to the relay with a handover, which takes a round trip within the site.

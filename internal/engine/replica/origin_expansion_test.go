@@ -14,6 +14,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/core/consensus"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 const expandedValueSize, expandingWriteCount, expansionMemoryBytes = 1_000_000, 40, 16 << 20
@@ -63,6 +64,12 @@ func TestOriginCountsTheValueOfSetRange(t *testing.T) {
 
 func TestOriginLimitsScriptsThatWriteLargeValues(t *testing.T) {
 	assert.Less(t, measureAcceptedValueBytes(t, expandingScriptFormat, 2), expansionMemoryBytes)
+
+	firstBurstBytes := measureAcceptedValueBytes(t, expandingScriptFormat, 0)
+	if firstBurstBytes >= expansionMemoryBytes {
+		require.Equal(t, expandingWriteCount*expandedValueSize, firstBurstBytes, "an unknown script counts as small")
+	}
+	assert.Less(knownissue.ExpectFailure(t, "first-large-scripts-get-uncertain"), firstBurstBytes, expansionMemoryBytes)
 }
 
 func TestLargeEntriesOfOneScriptLimitNoOtherScript(t *testing.T) {

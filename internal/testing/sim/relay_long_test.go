@@ -65,14 +65,25 @@ func measureWANCopies(s *simulation, duration time.Duration, writes *openLoad) (
 
 func TestValueEntersEachSiteOnce(t *testing.T) {
 	t.Parallel()
-	runUnderWriteRate(t, getCopySettings(t, *timingTopology, 2), 500, 8<<10, func(s *simulation, writes *openLoad) {
-		received, _ := measureWANCopies(s, 2*s.leasePeriod, writes)
-		t.Logf("copies into each site: %.2f; %d suspensions", slices.Sorted(maps.Values(received)), sumCounter(s, func(c status.Counters) uint64 { return c.RelaySuspensionCount }))
-		for index, n := range s.nodes {
-			// A voter site also gets the proposals for the ranges that it leads.
-			require.Less(t, received[n.site], chooseValue(index < 2*s.voterSiteCount, 1.4, 1.2), n.site)
-		}
-	})
+	for name, test := range map[string]struct {
+		rate, valueSize int
+		periodCount     time.Duration
+	}{
+		"high rate":     {500, 8 << 10, 2},
+		"long interval": {300, relayedValueSize, 10}, // The farthest site suspends its relay now and then.
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runUnderWriteRate(t, getCopySettings(t, *timingTopology, 2), test.rate, test.valueSize, func(s *simulation, writes *openLoad) {
+				received, _ := measureWANCopies(s, test.periodCount*s.leasePeriod, writes)
+				t.Logf("copies into each site: %.2f; %d suspensions", slices.Sorted(maps.Values(received)), sumCounter(s, func(c status.Counters) uint64 { return c.RelaySuspensionCount }))
+				for index, n := range s.nodes {
+					// A voter site also gets the proposals for the ranges that it leads.
+					require.Less(t, received[n.site], chooseValue(index < 2*s.voterSiteCount, 1.4, 1.2), n.site)
+				}
+			})
+		})
+	}
 }
 
 // addSteal stalls the node's process and its packets, each for share of the time and for up to 150 ms at once.

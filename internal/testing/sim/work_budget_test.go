@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -93,4 +94,34 @@ func TestLeaderThrottlesSlowPatternMatches(t *testing.T) {
 	require.Positive(t, slowScans.successCount)
 	require.LessOrEqual(t, slowScans.successCount, maxRunCount)
 	require.Equal(t, replyCounts{successCount: callCount}, laterScans)
+}
+
+const leaderOverloadedReply = "-TRYAGAIN the leader of the key's range is overloaded\r\n"
+
+// A script that waits at the leader would delay other writes. So the leader refuses it, and a bulk connection resubmits it, as this test does.
+func TestBulkScriptsWaitForTheirBudget(t *testing.T) {
+	const callCount = 100 // The budget has room for them within half of the timeout.
+	var replies []string
+	runBudgetScript(t, func(s *simulation) {
+		origin := s.getNode(4).process
+		var submitCall func()
+		submitCall = func() {
+			request := s.parseCommand("EVAL", "for i = 1, 150000 do end return 1", "1", "bulk")
+			request.Priority = command.LowPriority
+			origin.callEngine(localSource, func() {
+				origin.engine.Submit(request, func(reply []byte, _ bool) {
+					if string(reply) == leaderOverloadedReply {
+						s.schedule(100*time.Millisecond, submitCall)
+					} else {
+						replies = append(replies, string(reply))
+					}
+				})
+			})
+		}
+		for range callCount {
+			submitCall()
+		}
+		s.runFor(answerTimeout)
+	})
+	require.Equal(t, slices.Repeat([]string{formatInteger(1)}, callCount), replies)
 }
