@@ -3,6 +3,7 @@ package changestream
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -54,6 +55,10 @@ func TestReadFromSilentNodeEndsAtTimeout(t *testing.T) {
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
-	require.Error(t, client.Read(ctx, ReadOptions{}, Consumer{}))
-	assert.NoError(knownissue.ExpectFailure(t, "timeout-waits-for-silent-node"), ctx.Err())
+	err = client.Read(ctx, ReadOptions{}, Consumer{})
+	require.Error(t, err)
+	if !errors.Is(err, context.DeadlineExceeded) {
+		require.ErrorContains(t, err, "no node has served range")
+	}
+	assert.NotErrorIs(knownissue.ExpectFailure(t, "timeout-waits-for-silent-node"), err, context.DeadlineExceeded)
 }

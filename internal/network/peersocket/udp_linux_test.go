@@ -1,6 +1,7 @@
 package peersocket
 
 import (
+	"context"
 	"net"
 	"testing"
 	"time"
@@ -72,14 +73,18 @@ func TestPrioritySocketReceivesWhileOthersOverflow(t *testing.T) {
 func TestPrioritySocketReceivesDuringSlowHandlerOfSmallBatch(t *testing.T) {
 	group := newTestGroup(t)
 	received := make(chan SocketIndex, SocketCount)
+	handlerContext, releaseHandler := context.WithCancel(t.Context())
+	defer releaseHandler()
 	go group.ReadUntilClosed(ReadOptions{Scheduler: group.scheduler, GetPollInterval: func() time.Duration { return 0 }, Receive: func(batch PacketBatch) {
 		received <- SocketIndex(batch.Packets[0])
-		<-t.Context().Done()
+		<-handlerContext.Done()
 	}})
 	group.sendPacket(PrioritySocket+1, 0)
 	require.Equal(t, PrioritySocket+1, receiveValue(t, received))
 	group.sendPacket(PrioritySocket, 0)
 	assert.Eventually(knownissue.ExpectFailure(t, "slow-message-delays-lease-packets"), func() bool { return len(received) > 0 }, 200*time.Millisecond, 10*time.Millisecond)
+	releaseHandler()
+	require.Equal(t, PrioritySocket, receiveValue(t, received), "the packet may wait only for the handler")
 }
 
 func TestPollsKeepTheOrderOfEachSocket(t *testing.T) {

@@ -132,6 +132,9 @@ func TestLargeReadsBetweenWritesOfTheirSlotSucceed(t *testing.T) {
 	reply, err := client.reader.ReadEncodedReply()
 	require.NoError(t, err)
 	client.expectReplies("+OK")
+	if protocol.IsErrorReply(reply) {
+		require.Equal(t, string(command.EncodeTryAgain(discardReason)), string(reply))
+	}
 	assert.False(knownissue.ExpectFailure(t, "proxy-discards-large-replies"), protocol.IsErrorReply(reply))
 }
 
@@ -149,8 +152,10 @@ func TestReadsBehindASlowTransferOfLargeRepliesWaitForIt(t *testing.T) {
 			require.NoError(t, err)
 			time.Sleep(withShortTimeout.AnswerTimeout / (readCount - 3))
 		}
+		transferredAt := time.Now()
 		c.expectNoCommand()
 		client.expectReplies(append(slices.Repeat([]string{"$100000 GET bar "}, readCount), "$100000 GET b ")...)
+		require.Less(t, time.Since(transferredAt), withShortTimeout.AnswerTimeout, "only the transfer may exceed the timeout")
 		assert.Less(knownissue.ExpectFailure(t, "proxy-large-reads-exceed-answer-timeout"), time.Since(forwardedAt), withShortTimeout.AnswerTimeout)
 	})
 }

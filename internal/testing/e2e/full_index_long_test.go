@@ -48,9 +48,12 @@ func TestFullIndexRefusesNoOverwrite(t *testing.T) {
 		for range writeCount / len(connections) {
 			reply, err := reader.ReadString('\n')
 			require.NoError(t, err)
-			require.NotContains(t, reply, "-OOM")
 			replyCounts[strings.TrimSpace(reply)]++
 		}
+	}
+	// The counts depend on the machine's speed, and a stall of its disk times out the writes in progress.
+	for reply := range replyCounts {
+		require.Regexp(t, `^(\+OK$|-TRYAGAIN |-UNCERTAIN timeout )`, reply, "replies: %v", replyCounts)
 	}
 	assert.Equal(knownissue.ExpectIntermittentFailure(t, "full-index-refuses-overwrites"), writeCount, replyCounts["+OK"], "replies: %v", replyCounts)
 }

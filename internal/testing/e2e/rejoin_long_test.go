@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -38,7 +39,20 @@ func TestNodeRejoinsAfterEveryPeerWasReplaced(t *testing.T) {
 	d.startNodeWithConfig("a-0", originalFile)
 	configuration := d.loadConfig()
 	nodes := []topology.Node{*configuration.Cluster.FindNode("a-0")}
-	assert.Eventually(knownissue.ExpectFailure(t, "node-knows-no-current-peer"), func() bool {
+	isReady := func() bool {
 		return admin.QueryNodes(t.Context(), nodes, admin.NewToolConnector(configuration), time.Second)[0].Problem == ""
-	}, 12*time.Second, 200*time.Millisecond)
+	}
+	if assert.Eventually(knownissue.ExpectFailure(t, "node-knows-no-current-peer"), isReady, 12*time.Second, 200*time.Millisecond) {
+		return
+	}
+	client := d.connectToNode("a-0")
+	waitUntil(t, func() error {
+		if err := client.Get(t.Context(), "key").Err(); !redis.HasErrorPrefix(err, "CLUSTERDOWN") {
+			return fmt.Errorf("the result of GET is %q, expected CLUSTERDOWN", fmt.Sprint(err))
+		}
+		return nil
+	})
+	d.stopNode("a-0", syscall.SIGKILL) // Only the file is outdated.
+	d.startNode("a-0")
+	d.waitUntilReady()
 }

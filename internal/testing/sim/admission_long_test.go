@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/testing/knownissue"
@@ -113,6 +114,7 @@ func TestOverloadDelaysNoUrgentWrite(t *testing.T) {
 		flood := startOpenLoad(r.simulation, r.nodes, 3*admissionCapacity, admissionValueSize)
 		flood.priority = command.UnpipelinedPriority
 		r.assertNoFailure(t, 6*time.Second)
+		require.Less(t, r.urgentWrites.getMedianLatency(), r.usualLatency*3/2) // The interval includes the first seconds.
 		assert.Less(knownissue.ExpectIntermittentFailure(t, "overload-delays-urgent-writes"), r.urgentWrites.getMedianLatency(), r.usualLatency*11/10)
 		flood.loadCounts = loadCounts{}
 		r.assertUnaffected(t, 8*time.Second)

@@ -74,6 +74,8 @@ func TestNewLeaderSendsALargeEntryOnce(t *testing.T) {
 			leader, follower = follower, leader
 		}
 		assert.Equal(t, 1, s.getLink(leader, follower).sentBytes/largeWriteSize, "copies from the leader")
-		assert.Zero(knownissue.ExpectIntermittentFailure(t, "write-overload-of-slow-links"), s.getLink(follower, leader).sentBytes/largeWriteSize, "copies to the leader")
+		returnedCopyCount := s.getLink(follower, leader).sentBytes / largeWriteSize
+		require.LessOrEqual(t, returnedCopyCount, 2)
+		assert.Zero(knownissue.ExpectIntermittentFailure(t, "write-overload-of-slow-links"), returnedCopyCount, "copies to the leader")
 	})
 }

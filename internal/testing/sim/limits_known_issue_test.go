@@ -42,6 +42,6 @@ func TestWriteOfAnExpiringKeyDoesNotDelayReadsOfAFreeze(t *testing.T) {
 	})
 	require.Nil(t, result.Violation)
 	require.Equal(t, command.ReplyOK, frozen.reply)
-	require.Less(t, frozen.longestWait, time.Second)
+	require.LessOrEqual(t, frozen.longestWait, 730*time.Millisecond)
 	assert.LessOrEqual(knownissue.ExpectFailure(t, "expiring-write-delays-freeze-reads"), frozen.longestWait, 450*time.Millisecond)
 }

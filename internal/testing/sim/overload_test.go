@@ -232,12 +232,21 @@ func TestNetworkOverloadDelaysNoRead(t *testing.T) {
 // TestOneSlowLinkSlowsOnlyBulkWrites raises the load to about four thirds of one holder's link.
 func TestOneSlowLinkSlowsOnlyBulkWrites(t *testing.T) {
 	t.Parallel()
-	for name, priority := range map[string]command.Priority{"ordinary": command.PipelinedPriority, "bulk": command.LowPriority} {
+	for name, test := range map[string]struct {
+		priority          command.Priority
+		steadyRate        int
+		hasSpareBandwidth bool // For the lowest bulk rate.
+	}{
+		"ordinary":    {command.PipelinedPriority, 750, false},
+		"bulk":        {command.LowPriority, 750, false},
+		"mostly bulk": {command.LowPriority, 250, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			reserveLargeHeap(t)
 			runOnTopology(t, "world8", func(s *simulation) {
-				const steadyRate, totalRate = 750, 1500
+				const totalRate = 1500
+				priority, steadyRate := test.priority, test.steadyRate
 				for _, n := range s.nodes {
 					n.cpuCosts = cpuCosts{perCall: 40 * time.Microsecond, perKiB: 7 * time.Microsecond}
 				}
@@ -256,14 +265,19 @@ func TestOneSlowLinkSlowsOnlyBulkWrites(t *testing.T) {
 				require.Equal(t, priority.IsBulk(), added.failureCount > 0)
 				if priority.IsBulk() {
 					require.Greater(t, writes.successCount+added.successCount, 12*totalRate/2*11/10)
+					require.Greater(t, added.successCount, 12*totalRate/4)
 				}
 				added.rate = 1
 				s.runFor(4 * time.Second)
 				measureLoads(s, 4*time.Second, added)
 				require.Zero(t, writes.failureCount+added.failureCount+reads.failureCount+slowSiteReads.failureCount)
 				require.Less(t, reads.maxLatency, 60*time.Millisecond)
-				require.Less(t, slowSiteReads.maxLatency, 2*time.Second)
-				assert.Less(knownissue.ExpectFailure(t, "write-overload-of-slow-links"), slowSiteReads.maxLatency, 60*time.Millisecond)
+				require.Less(t, slowSiteReads.maxLatency, 1600*time.Millisecond)
+				if test.hasSpareBandwidth {
+					assert.Less(knownissue.ExpectIntermittentFailure(t, "write-overload-of-slow-links"), slowSiteReads.maxLatency, 60*time.Millisecond)
+				} else {
+					assert.Less(knownissue.ExpectFailure(t, "write-overload-of-slow-links"), slowSiteReads.maxLatency, 60*time.Millisecond)
+				}
 			})
 		})
 	}

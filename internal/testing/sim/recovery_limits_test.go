@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/leasekv/leasekv/internal/admin/status"
 	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
@@ -174,8 +176,20 @@ func TestRecoveryNeedsBothSilentVotersBesideAnEmptyOne(t *testing.T) {
 	})
 }
 
+// findOutage returns the violation of awaitService, which must have expectedKind, and after which hasCause must hold. injectFault must have none.
+func findOutage(t *testing.T, expectedKind string, adjustSettings func(*settings), injectFault, awaitService func(*simulation), hasCause func(*simulation) bool) *Violation {
+	var faulted *simulation
+	violation := findViolation(t, expectedKind, adjustSettings, func(s *simulation) {
+		injectFault(s)
+		faulted = s
+		awaitService(s)
+	})
+	require.True(t, violation == nil || faulted != nil && hasCause(faulted), "another cause of %+v", violation)
+	return violation
+}
+
 func TestAbandonedEpochWithoutAncestryStopsNoRange(t *testing.T) {
-	assert.Nil(knownissue.ExpectFailure(t, "abandoned-epoch-at-old-release"), findViolation(t, "availability", useSites(3, 1), func(s *simulation) {
+	assert.Nil(knownissue.ExpectFailure(t, "abandoned-epoch-at-old-release"), findOutage(t, "availability", useSites(3, 1), func(s *simulation) {
 		backup := s.backUpDisk(3)
 		s.suspendChecks()
 		recoverFromBackup := func() {
@@ -197,7 +211,10 @@ func TestAbandonedEpochWithoutAncestryStopsNoRange(t *testing.T) {
 		s.requireNoError(abandoned.store.Apply([]storage.Update{{Metadata: metadata.Encode()}}))
 		s.restoreDisk(4, abandoned)
 		s.runFor(3 * s.leasePeriod)
+	}, func(s *simulation) {
 		s.requireWriteWithin(1, s.leasePeriod)
+	}, func(s *simulation) bool {
+		return s.getNode(1).process.engine.GetStatus().HistoryConflictCount > 0
 	}))
 }
 
@@ -212,16 +229,23 @@ func TestTwoRebootedVotersOfThreeWaitForTheThird(t *testing.T) {
 }
 
 func TestOutagesEndWithoutAnOperator(t *testing.T) {
-	assert.Nil(knownissue.ExpectFailure(t, "restored-short-lease-period"), findViolation(t, "availability", useSites(3, 0), func(s *simulation) {
+	assert.Nil(knownissue.ExpectFailure(t, "restored-short-lease-period"), findOutage(t, "availability", useSites(3, 0), func(s *simulation) {
 		s.restoreDisks(backUpShortLeasePeriod(s))
+	}, func(s *simulation) {
 		s.requireWriteWithin(1, 5*s.leasePeriod)
+	}, func(s *simulation) bool {
+		state := s.getNode(1).process.engine.GetStatus()
+		isTooDistant := func(peer status.Peer) bool { return peer.IsAnswering && peer.RoundTripMs > state.MaxRoundTripMs }
+		return state.LeasedRangeCount == 0 && isTooDistant(state.Peers[0]) && isTooDistant(state.Peers[1])
 	}))
-	assert.Nil(knownissue.ExpectFailure(t, "cuts-need-majority-of-clocks"), findViolation(t, "stalled-stream", useSites(3, 0), func(s *simulation) {
+	assert.Nil(knownissue.ExpectFailure(t, "cuts-need-majority-of-clocks"), findOutage(t, "stalled-stream", useSites(3, 0), func(s *simulation) {
 		s.crashNodes(3)
 		s.restartWithSourceError(1, 0)
 		s.restartWithSourceError(2, -time.Hour)
 		s.startChangeReaders()
-		s.waitForChangeReaders()
+	}, (*simulation).waitForChangeReaders, func(s *simulation) bool {
+		engine := s.getNode(1).process.engine
+		return engine.GetStatus().IsReady && !engine.ReadWallTime(0).IsBounded()
 	}))
 }
 

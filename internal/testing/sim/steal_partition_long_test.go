@@ -54,6 +54,7 @@ func TestPartitionBesideStarvedVoters(t *testing.T) {
 				t.Logf("%s: writes %v, reads %v", name, writes, reads)
 				var marker assert.TestingT = t
 				if len(stealShares) > 1 {
+					require.LessOrEqual(t, writes.maxLatency, 3*time.Second)
 					marker = knownissue.ExpectIntermittentFailure(t, "partition-beside-starved-voters")
 				}
 				assert.Zero(t, writes.failureCount+reads.failureCount)

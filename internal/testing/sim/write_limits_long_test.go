@@ -60,9 +60,10 @@ func TestWritesBeyondASlowUplinkAreRefused(t *testing.T) {
 		for _, n := range s.nodes {
 			n.uplink.bytesPerSecond = 3e6
 		}
-		startOpenLoad(s, s.nodes, 400, 16<<10)
+		writes := startOpenLoad(s, s.nodes, 400, 16<<10)
 		s.runFor(15 * time.Second)
 		uncertainCount := sumCounter(s, func(c status.Counters) uint64 { return c.UncertainWriteCount })
+		require.LessOrEqual(t, int(uncertainCount), (writes.successCount+writes.failureCount)/100)
 		assert.Zero(knownissue.ExpectIntermittentFailure(t, "write-overload-of-slow-links"), uncertainCount)
 	})
 }
@@ -145,6 +146,8 @@ func TestHotSlotFailsNoUrgentWriteAtALaggingHolder(t *testing.T) {
 		flood.keyPrefix, freezes.keyPrefix, freezes.priority, freezes.isUrgent = "{hot}", "{hot}urgent", command.UnpipelinedPriority, true
 		s.runFor(10 * time.Second)
 		assert.Zero(t, flood.failureCount)
+		require.EqualValues(t, holders[0].process.engine.GetStatus().UncertainWriteCount, freezes.failureCount, "every failure must be UNCERTAIN")
+		require.Less(t, freezes.failureCount, 10*freezes.rate/2)
 		assert.Zero(knownissue.ExpectIntermittentFailure(t, "overload-delays-urgent-writes"), freezes.failureCount)
 	})
 }

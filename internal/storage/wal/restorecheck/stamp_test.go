@@ -27,7 +27,11 @@ func newStampedChecker(t *testing.T, directory string) *Checker {
 func TestCopySucceedsDuringStampRenewal(t *testing.T) {
 	root, destination := t.TempDir(), t.TempDir()
 	checker := newStampedChecker(t, root)
-	copyDirectory := func() ([]byte, error) { return exec.Command("cp", "-a", root, destination).CombinedOutput() }
+	copyDirectory := func() ([]byte, error) {
+		command := exec.Command("cp", "-a", root, destination)
+		command.Env = append(os.Environ(), "LC_ALL=C")
+		return command.CombinedOutput()
+	}
 	output, err := copyDirectory()
 	require.NoError(t, err, "%s", output)
 
@@ -43,6 +47,9 @@ func TestCopySucceedsDuringStampRenewal(t *testing.T) {
 	}
 	cancel()
 	renewal.Wait()
+	if err != nil {
+		require.Regexp(t, `^(cp: .*/stamp(\.new)?\b.*(No such file or directory|replaced while being copied)\n)+$`, string(output))
+	}
 	assert.NoError(knownissue.ExpectIntermittentFailure(t, "copy-of-running-voter-fails"), err, "%s", output)
 }
 
