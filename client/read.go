@@ -14,6 +14,8 @@ const (
 	maxFastKeyCount = 16
 	// maxRetainedSize bounds the bytes of the commands and replies of a readCall that is reused.
 	maxRetainedSize = 64 << 10
+	// maxReadTimeout keeps the arithmetic on a deadline from overflowing.
+	maxReadTimeout = 100 * 365 * 24 * time.Hour
 )
 
 // readCall is the reusable memory of one read.
@@ -50,16 +52,19 @@ func (c *Client) runReadCall(ctx context.Context, call *readCall) error {
 	if err := ctx.Err(); err != nil {
 		return newRefusal(err)
 	}
-	var hasDeadline bool
-	if call.Deadline, hasDeadline = ctx.Deadline(); !hasDeadline {
-		call.Deadline = time.Now().Add(protocol.AnswerTimeout)
+	now, timeout := time.Now(), protocol.AnswerTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(deadline.Sub(now), maxReadTimeout)
 	}
+	call.Deadline = now.Add(timeout) // It is monotonic, even if the deadline of ctx is not.
 	c.reader.StartRead(&call.Read)
 	select {
 	case err := <-call.done:
 		return err
 	case <-ctx.Done():
-		c.reader.CancelRead(&call.Read, ctx.Err())
+		if time.Now().Before(call.Deadline) { // Otherwise the Reader's timer ends it, together with the others that are due.
+			c.reader.CancelRead(&call.Read, ctx.Err())
+		}
 		return <-call.done
 	}
 }

@@ -22,7 +22,6 @@
 | [`partition-beside-starved-voters`](bugs/starved-voter-keeps-leading.md#a-partition-beside-starved-voters) | `TestPartitionBesideStarvedVoters` | Attempt failed |  |
 | [`write-overload-of-slow-links`](bugs/slow-link-collapse.md) | `TestNewLeaderSendsALargeEntryOnce`, `TestOneSlowLinkSlowsOnlyBulkWrites`, `TestWritesBeyondASlowUplinkAreRefused` | Attempt failed | Partly fixed. Counting the feed's lag halved the uncertain writes |
 | [`forwarded-reads-keep-node-excluded`](bugs/forwarded-reads-keep-node-excluded.md) | `TestExcludedNodeCatchesUpBesideForwardedReads` | Attempt failed | An equal split failed more reads on a link that is too slow |
-| [`read-overload-collapses-go-client`](bugs/read-overload-collapses-go-client.md) | `TestFreeLinkSkipsReadThatCannotBeAnsweredInTime` | No attempt | The test shows only the probable cause |
 | [`node-knows-no-current-peer`](bugs/absent-node-never-rejoins.md) | `TestNodeRejoinsAfterEveryPeerWasReplaced` | Attempt failed |  |
 | [`abandoned-epoch-at-old-release`](bugs/lossless-recovery-not-repeatable.md) | `TestAbandonedEpochWithoutAncestryStopsNoRange` | No fix possible |  |
 | [`restored-short-lease-period`](bugs/outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible | Fixed for copies of files |

@@ -11,10 +11,29 @@
 | Scripts, many keys | 243 | 1 | 349 | 102 |
 | Scripts, one key | 151 | 1 | 401 | 60 |
 
-**Cause.** Not traced. Two are probable. A pool sends its queue in order, so each read leaves it with almost no time left. And the client's process was itself saturated, since it offered under 300%:
-each queued read holds a goroutine and is checked for hedges, for up to 4 s. The proxy stops reading its input instead.
-The [pool for reads that must not wait](waiting-reads-exhaust-connections.md) is not the cause, but may add to it. In two runs each on many keys, goodput was 3 and 4% with it, and 14 and 8% without. The failed checks were 88 and 206, against 380 and 446.
+**Cause.** The first guess was the order of the queue, which sends each read with almost no time left. A list of the goroutines showed a larger cause: 539,000 callers waited for the Reader's mutex,
+and so did the 73 goroutines that receive replies. A contended `sync.Mutex` is fair, so each reply waited for all earlier callers. The node's utilization was 0.11.
+Behind that, each waiting caller costs a new stack, and a garbage collection with 150,000 of them stopped the replies for about 1 s.
 
-**Not fixed.** Sending the newest read first would address only the first cause. Refusing new reads behind an old queue would address both, but must not fail the reads that follow a stall. Neither was built.
+**Fix.** Each row adds to the previous ones. They are single runs of scripts on many keys, on a machine with a load average of 70 to 170, where the generator got 1.2 to 1.8 of its two CPUs.
 
-**Test.** `TestFreeLinkSkipsReadThatCannotBeAnsweredInTime` is expected to fail. It shows the order of the queue, not the collapse.
+| Change | Offered a second | Goodput a second |
+|---|---|---|
+| None | 132,000 | Under 500 |
+| At most 8 callers wait for the mutex, and further reads start as one burst. The pool refuses reads that it would keep for 3 s | 132,000 | 7,000 and 11,000 |
+| The caller's goroutine refuses, without the mutex | 132,000 | 36,000 |
+| The same | 165,000 | 3,000 and 19,000 |
+| Deeper batches, and more `NO-WAIT` links, in a long backlog | 165,000 | 6,000 and 30,000 |
+| A queue whose rate cannot be measured has a limit too | 165,000 | 23,000 |
+| Once it is an overload, the queue shrinks to an eighth | 165,000 | 41,000, and no read timed out |
+
+A read with too little time left for its reply also moves to the end of the queue. [The matrix](../../docs/benchmarks-components.md#each-kind-of-request-at-its-limit) has the final figures.
+
+- **Newest first** was rejected by argument. After a stall of 3 s at 70% of the capacity, the oldest reads would wait 7 s, and they succeed in order.
+- **A semaphore** was too: reads that wait for a write or for a lost range would hold its permits.
+- **An `MGET` of over 16 keys** counts as a slow read, and was exempt at first. That cell stayed at 0%.
+
+**Cost.** In three alternating runs, one caller's median was 77 to 89 µs, against 84 to 94 µs before. A burst of 100,000 reads took 1.1 to 1.5 s, against 2.2 to 2.8 s, and none failed. Of a burst of 300,000, 3,000 to 86,000 failed, against 187,000 to 265,000.
+While the queue shrinks, for up to 3 s, every new read of a busy slot is refused.
+
+**Tests.** `TestFreeLinkSkipsReadThatCannotBeAnsweredInTime`, which was expected to fail, and those in `read_overload_test.go`.

@@ -43,6 +43,10 @@ type Read struct {
 	// KeyspaceVersion is that under which a Relay has determined Slot. Without a Relay, that is the version at the start.
 	KeyspaceVersion KeyspaceVersion
 
+	// These are set while the read is in the list of readIntake.
+	previousDeferred *Read
+	deferredAt       instant
+
 	readState
 }
 
@@ -76,10 +80,10 @@ type readAttempt struct {
 	read     *Read
 	sequence uint64
 	// These outlive the Read, because the link must still receive the replies.
-	commandCount, size int
-	hash               uint64
-	isSlow             bool
-	queuedAt, sentAt   instant
+	commandCount, size  int
+	hash                uint64
+	isSlow, isPostponed bool
+	queuedAt, sentAt    instant
 	// refundUntil is the time up to which a reply refunds the attempt's charge to the hedgeBudget, or zero.
 	refundUntil instant
 }
@@ -240,6 +244,7 @@ func (r *Reader) failRead(read *Read, cause error) {
 
 func (r *Reader) finishRead(read *Read, replies [][]byte, err error) {
 	heap.Remove(&r.reads, read.heapIndex)
+	r.slotReadCounts.addReads(read.Slot, -1)
 	for _, l := range read.partialLinks {
 		if len(l.attempts) > 0 && l.attempts[0].read == read {
 			l.discardReplies()

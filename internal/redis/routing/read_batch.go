@@ -5,7 +5,8 @@ import "time"
 // A backlog of reads follows each stall of the client or a node. Most of a read's cost on both sides is in system calls and
 // wake-ups, so a backlog is sent in batches of different reads that share a link (journal/client-cost.md).
 const (
-	// readBatchSize is the number of waiting attempts from which a pool sends them as a batch, and the size of a batch.
+	// readBatchSize is the number of waiting attempts from which a pool sends them as a batch, and the size of a batch,
+	// unless the backlog exceeds one for each link that the pool may have.
 	readBatchSize = 16
 	maxHoldTime   = time.Millisecond
 	// maxBatchSilence exceeds the wait of a read for a node's clock. A longer wait is for a write or a disk.
@@ -62,7 +63,8 @@ func (p *readPool) completeBatch(l *readLink, now instant) {
 	if len(p.waitingAttempts) < readBatchSize-1 || !l.attempts[0].read.mayJoinBatch() {
 		return
 	}
-	for ; len(p.waitingAttempts) > 0 && len(l.attempts) < readBatchSize; p.popWaitingAttempt() {
+	size := min(max(readBatchSize, len(p.waitingAttempts)/maxReadLinkCount), maxLinkDepth)
+	for ; len(p.waitingAttempts) > 0 && len(l.attempts) < size; p.popWaitingAttempt(now) {
 		a := p.waitingAttempts[0]
 		if !a.isNeeded() {
 			continue

@@ -1,10 +1,6 @@
 package routing
 
-import (
-	"slices"
-
-	"github.com/leasekv/leasekv/internal/redis/protocol"
-)
+import "github.com/leasekv/leasekv/internal/redis/protocol"
 
 // A read that waits for a write blocks its link, and the client learns that only afterwards. While such reads hold a pool's
 // links, new reads first go to a second pool, whose connections have CLIENT NO-WAIT. The node answers those of idle keys,
@@ -19,6 +15,12 @@ func (p *readPool) getLinkLimit() int {
 		return min(minReadLinkCount+linksPerMillisecond*int(p.node.site.getRoundTrip().Milliseconds()), maxUnblockedLinkCount)
 	}
 	return maxReadLinkCount
+}
+
+// getDialLimit exceeds getLinkLimit during a long backlog. A client that is short of CPU reads its links rarely, and each
+// time receives at most maxLinkDepth replies.
+func (p *readPool) getDialLimit() int {
+	return max(p.getLinkLimit(), min(len(p.waitingAttempts)/maxLinkDepth, maxUnblockedLinkCount))
 }
 
 // getPairedPool returns the pool that differs from p only in Identity.refusesWaitingReads.
@@ -61,7 +63,7 @@ func (p *readPool) divertAttempt(a readAttempt, now instant) bool {
 
 func (p *readPool) divertWaitingAttempts(now instant) {
 	if p.isBlocked() {
-		p.waitingAttempts = slices.DeleteFunc(p.waitingAttempts, func(a readAttempt) bool { return p.divertAttempt(a, now) })
+		p.deleteWaitingAttempts(func(a readAttempt) bool { return p.divertAttempt(a, now) }, now)
 	}
 }
 

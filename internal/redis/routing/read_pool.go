@@ -41,6 +41,7 @@ type readPool struct {
 	// linksByHash has a busy link for the hash of the commands that it carries.
 	linksByHash                 map[uint64]*readLink
 	waitingAttempts             []readAttempt
+	backlog                     readBacklog
 	dialCount, blockedLinkCount int
 	redialAt, lastUsedAt        instant
 	lastAnsweredSentAt          instant // The latest sentAt of an answered attempt.
@@ -68,6 +69,7 @@ func (p *readPool) addAttempt(a readAttempt, now instant) {
 	if p.lastUsedAt, a.queuedAt = now, now; p.divertAttempt(a, now) {
 		return
 	}
+	p.recordArrival(a)
 	if p.reader.isStartingBurst && a.read.mayJoinBatch() {
 		if p.waitingAttempts = append(p.waitingAttempts, a); !slices.Contains(p.reader.burstPools, p) {
 			p.reader.burstPools = append(p.reader.burstPools, p)
@@ -96,19 +98,26 @@ func (p *readPool) assignLink(a readAttempt, now instant) *readLink {
 
 // sendWaitingAttempts stops at the first attempt that finds no link.
 func (p *readPool) sendWaitingAttempts(now instant) {
-	for len(p.waitingAttempts) > 0 {
+	for p.postponeLateAttempts(now); len(p.waitingAttempts) > 0; p.postponeLateAttempts(now) {
 		if a := p.waitingAttempts[0]; !a.isNeeded() {
-			p.popWaitingAttempt()
+			p.popWaitingAttempt(now)
 		} else if l := p.assignLink(a, now); l == nil {
 			return
-		} else if p.popWaitingAttempt(); len(l.attempts) == 1 {
+		} else if p.popWaitingAttempt(now); len(l.attempts) == 1 {
 			p.completeBatch(l, now)
 		}
 	}
 }
 
-func (p *readPool) popWaitingAttempt() {
+func (p *readPool) popWaitingAttempt(now instant) {
 	p.waitingAttempts[0], p.waitingAttempts = readAttempt{}, p.waitingAttempts[1:]
+	p.recordRemovals(1, now)
+}
+
+func (p *readPool) deleteWaitingAttempts(isDeleted func(readAttempt) bool, now instant) {
+	length := len(p.waitingAttempts)
+	p.waitingAttempts = slices.DeleteFunc(p.waitingAttempts, isDeleted)
+	p.recordRemovals(length-len(p.waitingAttempts), now)
 }
 
 // releaseLink takes a link without attempts.
@@ -125,7 +134,7 @@ func (p *readPool) releaseLink(l *readLink, now instant) {
 			return
 		}
 		l.sendAttempt(a, now)
-		p.popWaitingAttempt()
+		p.popWaitingAttempt(now)
 	}
 }
 
@@ -153,7 +162,7 @@ func (p *readPool) dialIfNeeded(now instant) {
 	if p.reader.isClosed || now < p.redialAt && !isStranded {
 		return
 	}
-	dialLimit := min(1+int(p.node.site.getRoundTrip()/handshakeCPUTime), p.getLinkLimit()-len(p.links))
+	dialLimit := min(1+int(p.node.site.getRoundTrip()/handshakeCPUTime), p.getDialLimit()-len(p.links))
 	if p.node.IsDown() {
 		dialLimit = min(dialLimit, 1)
 	}
@@ -246,7 +255,8 @@ func (p *readPool) handleDialFailure(cause error, now instant) {
 		return
 	}
 	attempts := p.waitingAttempts
-	if p.waitingAttempts = nil; p.identity.refusesWaitingReads { // Release ef148fdb refuses the handshake, and the paired pool still works.
+	p.waitingAttempts = nil
+	if p.recordRemovals(len(attempts), now); p.identity.refusesWaitingReads { // Release ef148fdb refuses the handshake, and the paired pool still works.
 		p.redialAt = now + maintenanceInterval
 		for _, a := range attempts {
 			p.returnAttempt(a, now)
@@ -288,6 +298,7 @@ func (r *Reader) maintainPools() {
 		r.mutex.Lock()
 		for key, p := range r.pools {
 			p.countBlockedLinks(readClock())
+			p.recordUsualRate(readClock())
 			if p.removeUnusedLinks(readClock()); len(p.links)+p.dialCount == 0 {
 				delete(r.pools, key)
 			}
@@ -297,7 +308,7 @@ func (r *Reader) maintainPools() {
 }
 
 func (p *readPool) removeUnusedLinks(now instant) {
-	p.waitingAttempts = slices.DeleteFunc(p.waitingAttempts, func(a readAttempt) bool { return !a.isNeeded() })
+	p.deleteWaitingAttempts(func(a readAttempt) bool { return !a.isNeeded() }, now)
 	for l := range p.links {
 		isSurplus := len(p.idleLinks) > minReadLinkCount || now-p.lastUsedAt > poolIdleTimeout
 		if silence := now - l.progressAt; len(l.attempts) > 0 && silence > protocol.AnswerTimeout+p.reader.router.options.SilenceMargin || isSurplus && silence > readLinkIdleTimeout {

@@ -9,12 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/routing/routingtest"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 func TestOverdueReadsShareLinkAfterSlowHandshake(t *testing.T) {
@@ -153,7 +151,7 @@ func TestFreeLinkSkipsReadThatCannotBeAnsweredInTime(t *testing.T) {
 	free := &readLink{pool: pool, connection: new(connection)}
 	pool.releaseLink(free, now)
 	require.NotEmpty(t, free.attempts)
-	assert.Equal(knownissue.ExpectFailure(t, "read-overload-collapses-go-client"), now, free.attempts[0].queuedAt, "the start of the read that gets the link")
+	require.Equal(t, now, free.attempts[0].queuedAt, "the start of the read that gets the link")
 }
 
 // BenchmarkFallbackToDistantSites sends 4,600 reads a second for 12 s. The home site refuses them all, and the round trip to the

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"container/heap"
 	"context"
 	"sync"
@@ -21,7 +22,9 @@ type Reader struct {
 	// timer replaces time.Timer, which an idle runtime rounds up to a millisecond.
 	timer *timer.Timer
 	// poller is nil if each link has a goroutine in the runtime's poller.
-	poller *eventloop.Poller
+	poller         *eventloop.Poller
+	intake         readIntake
+	slotReadCounts slotReadCounts
 
 	// mutex also guards the state of each Read, readPool and readLink. releaseMutex unlocks it.
 	mutex      sync.Mutex
@@ -80,22 +83,26 @@ func (r *Reader) OpenConnections(ctx context.Context, identity Identity) {
 	}
 }
 
-// StartRead makes one call of read.HandleResult, possibly before it returns.
-func (r *Reader) StartRead(read *Read) { r.StartReads([]*Read{read}) }
-
-// StartReads is StartRead with one system call for the reads that share a link.
+// StartReads is StartRead with one system call for the reads that share a link. It refuses none, so the caller must bound its reads.
 func (r *Reader) StartReads(reads []*Read) {
 	now := readClock()
 	r.mutex.Lock()
 	defer r.releaseMutex()
+	r.startReads(reads, now)
+}
+
+func (r *Reader) startReads(reads []*Read, now instant) {
 	r.isStartingBurst = len(reads) >= readBatchSize
 	for _, read := range reads {
 		read.readState = readState{
-			sequence: read.sequence + 1, isActive: true, hash: read.Group, startedAt: now, triedNodes: read.triedNodes[:0], replies: read.replies[:0],
+			sequence: read.sequence + 1, isActive: true, hash: read.Group, startedAt: cmp.Or(read.deferredAt, now),
+			triedNodes: read.triedNodes[:0], replies: read.replies[:0],
 		}
+		read.deferredAt, read.previousDeferred = 0, nil
 		if read.Group == 0 {
 			read.hash = xxh3.Hash(read.Commands)
 		}
+		r.slotReadCounts.addReads(read.Slot, 1)
 		if heap.Push(&r.reads, read); r.isClosed {
 			r.failRead(read, ErrClosed)
 			continue
@@ -112,15 +119,6 @@ func (r *Reader) StartReads(reads []*Read) {
 	r.isStartingBurst, r.burstPools = false, r.burstPools[:0]
 }
 
-// CancelRead makes read fail with cause, unless it has finished.
-func (r *Reader) CancelRead(read *Read, cause error) {
-	r.mutex.Lock()
-	defer r.releaseMutex()
-	if read.isActive {
-		r.failRead(read, cause)
-	}
-}
-
 // GetStatistics returns the current counts.
 func (r *Reader) GetStatistics() ReadStatistics {
 	r.mutex.Lock()
@@ -132,7 +130,8 @@ func (r *Reader) GetStatistics() ReadStatistics {
 func (r *Reader) Close() {
 	r.mutex.Lock()
 	wasClosed := r.isClosed
-	for r.isClosed = true; len(r.reads) > 0; {
+	r.isClosed = true
+	for r.startDeferredReads(); len(r.reads) > 0; {
 		r.failRead(r.reads[0], ErrClosed)
 	}
 	r.releaseMutex()

@@ -26,6 +26,10 @@ type Node struct {
 	// lastReplyAt is the instant of the last reply to a read or a probe. lateSince is that of the first read that has been
 	// late since then, or zero.
 	lastReplyAt, lateSince atomic.Int64
+	// Slow reads are never diverted, so they may join another queue than the fast ones.
+	fastReads, slowReads readAdmission
+	// usualReadRate is the recent maximum of the reads that the node has answered in a second without a queue.
+	usualReadRate atomic.Int64
 }
 
 func (n *Node) recordReply(now instant) {

@@ -1,0 +1,79 @@
+package routing
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// The goroutine of a link takes the Reader's mutex for each reply, and a contended sync.Mutex is fair. If any number of callers
+// could wait for it, each reply would wait for all of them, and a backlog of callers would stop the replies.
+
+// maxDirectStartCount callers of StartRead may wait for the mutex. Further reads start as one burst.
+const maxDirectStartCount = 8
+
+// readIntake bounds the callers that compete with the links for the mutex of the Reader.
+type readIntake struct {
+	directStartCount atomic.Int32
+	// lastDeferred heads a list through Read.previousDeferred. Only a holder of the Reader's mutex empties it.
+	lastDeferred  atomic.Pointer[Read]
+	deferredCount atomic.Int64
+	// The holder of cancelMutex is the only caller of CancelRead that waits for the mutex of the Reader.
+	cancelMutex sync.Mutex
+}
+
+// StartRead makes one call of read.HandleResult, possibly before it returns. It refuses the excess of an overload.
+func (r *Reader) StartRead(read *Read) {
+	now := readClock()
+	if r.isExcessRead(read, now) {
+		read.HandleResult(nil, errReadBacklog)
+		return
+	}
+	if r.intake.directStartCount.Add(1) > maxDirectStartCount && read.Group == 0 { // A Group keeps the order of its starts.
+		r.intake.directStartCount.Add(-1)
+		r.deferRead(read, now)
+		return
+	}
+	r.mutex.Lock()
+	defer r.releaseMutex()
+	r.intake.directStartCount.Add(-1)
+	r.startReads([]*Read{read}, now)
+}
+
+func (r *Reader) deferRead(read *Read, now instant) {
+	r.intake.deferredCount.Add(1)
+	read.deferredAt = now
+	var previous *Read
+	for isListed := false; !isListed; isListed = r.intake.lastDeferred.CompareAndSwap(previous, read) {
+		previous = r.intake.lastDeferred.Load()
+		read.previousDeferred = previous
+	}
+	if previous == nil {
+		go func() {
+			r.mutex.Lock()
+			defer r.releaseMutex()
+			r.startDeferredReads()
+		}()
+	}
+}
+
+func (r *Reader) startDeferredReads() {
+	var reads []*Read
+	for read := r.intake.lastDeferred.Swap(nil); read != nil; read = read.previousDeferred {
+		reads = append(reads, read)
+	}
+	slices.Reverse(reads)
+	r.startReads(reads, readClock())
+	r.intake.deferredCount.Add(-int64(len(reads)))
+}
+
+// CancelRead makes read fail with cause, unless it has finished.
+func (r *Reader) CancelRead(read *Read, cause error) {
+	r.intake.cancelMutex.Lock()
+	r.mutex.Lock()
+	r.intake.cancelMutex.Unlock()
+	defer r.releaseMutex()
+	if r.startDeferredReads(); read.isActive {
+		r.failRead(read, cause)
+	}
+}
