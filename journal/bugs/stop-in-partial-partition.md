@@ -18,4 +18,4 @@ Over 500 seeds, its slowest write took 1,687 ms before, and 879 ms after. No see
 On real processes with the links above and 16 ranges, the slowest write of the stop took 2.20, 2.34 and 1.61 s before, and 1.32, 1.28 and 1.27 s after.
 
 **Cost.** While a voter is silent, each renewal between voters is about five bytes longer. A voter of wire version 9 sends no list, so until it is upgraded, a partial partition can make the others return ranges to it repeatedly.
-An independent tester (a model) measured that with one such voter: 152 and 228 elections in 40 s, against 62 with none. No request failed, and the slowest write took 1.7 s in each run.
+An independent tester (a model) measured that with one such voter: 152 and 228 elections in 40 s, against 62 with none. No request failed, and the slowest write took 1.7 s in each run. That is [fixed since](elections-repeat-during-upgrade.md).

@@ -42,6 +42,9 @@ func (c *Cluster) RaiseClusterVersion(version ClusterVersion) *Cluster {
 // SupportsJointVoters reports whether every node knows the quorums of a joint voter set.
 func (c *Cluster) SupportsJointVoters() bool { return c.HasClusterVersion(ClusterVersion9) }
 
+// SupportsSilentVoters reports whether every voter tells the others which voters do not answer it.
+func (c *Cluster) SupportsSilentVoters() bool { return c.HasClusterVersion(ClusterVersion10) }
+
 // SupportsRelays reports whether every holder can forward entries to another.
 func (c *Cluster) SupportsRelays() bool { return c.HasClusterVersion(ClusterVersion9) }
 

@@ -28,6 +28,9 @@ type election struct {
 	// the log longer than the report says, and the successor would lose the vote that it counts on.
 	deferredAppends                   []*consensus.Message
 	deferralStartedAt, deferralEndsAt clock.Instant
+	// rejectedLeader is the last leader that this voter reached but did not count as working, at leaderRejectedAt.
+	rejectedLeader   *peer
+	leaderRejectedAt clock.Instant
 }
 
 // electionQueue bounds the elections that a node has in progress.
@@ -211,6 +214,9 @@ func (v *voter) advanceElection() (isActive bool) {
 	if v.hasWorkingLeader() && e.options.PolicyOverride.ApplyToChoice(true) {
 		v.election.machine.ObserveLeader()
 		return len(v.election.reports)+len(v.election.deferredAppends) > 0
+	}
+	if v.leader == nil && v.reachesLeader() {
+		v.election.rejectedLeader, v.election.leaderRejectedAt = v.leaderPeer, e.clock.now
 	}
 	if v.isFirstAppendQueued() {
 		return true

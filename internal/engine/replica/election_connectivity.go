@@ -10,7 +10,7 @@ import (
 
 // In a partial partition, a voter that reaches a bare majority reports itself as healthy. As a leader it is unseated if those
 // voters do not reach each other (hasWorkingLeader), or if one of them stops. So each voter tells the others which voters
-// it does not reach. A voter of wire version 9 does not, and counts as reaching all.
+// it does not reach. A voter of wire version 9 does not, so the others remember that they have unseated it.
 
 // listSilentVoters omits short silences, which stalls and queues cause without a partition.
 func (e *Engine) listSilentVoters() (silent message.SilentVoters) {
@@ -37,7 +37,7 @@ func (v *voter) hasUnstableMajority(p *peer) bool {
 		silent = e.listSilentVoters()
 	}
 	if len(silent) == 0 {
-		return false
+		return !e.cluster.SupportsSilentVoters() && v.wouldRejectLeader(p)
 	}
 	isLessConnected := slices.ContainsFunc(silent, func(id topology.NodeID) bool { return r.isCoveredBy(e.peers[id]) })
 	return !rangelog.IsQuorum(v.appliedVoters, func(id topology.NodeID) bool {
@@ -46,4 +46,11 @@ func (v *voter) hasUnstableMajority(p *peer) bool {
 		}
 		return !slices.Contains(silent, id) && e.getPeer(id).health != leaving
 	})
+}
+
+// wouldRejectLeader reports whether the partial partition in which this voter joined the reports against p may persist: the
+// liveness and health of p are unchanged, and some voter does not answer. A transfer to p would cause another election.
+func (v *voter) wouldRejectLeader(p *peer) bool {
+	return p == v.election.rejectedLeader && p.stableSince <= v.election.leaderRejectedAt &&
+		v.replica.engine.countVoters(v.appliedVoters, func(other *peer) bool { return other == nil || !other.isLive }) > 0
 }

@@ -121,6 +121,9 @@ func (p *process) sendToShard(shardIndex int, peer topology.NodeID, channel tran
 	}
 	deliveryAt = max(deliveryAt, l.lastDeliveryAt[channel])
 	l.lastDeliveryAt[channel] = deliveryAt
+	if from.omittedKind != 0 && channel == transport.LeaseChannel {
+		payload = omitRecords(payload, from.omittedKind)
+	}
 	if s.hasMixedVersions && from.id%2 == 0 {
 		payload = extendRecords(payload)
 	}

@@ -8,15 +8,32 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/message"
 )
 
-// The preferred leader, node 1, reaches only two voters, which do not reach each other. It must lead again after the partition.
 func TestElectionsEndInStaticPartialPartition(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, max(*failoverSeedCount, 12), func(seed uint64) {
+	checkStaticPartialPartition(t, max(*failoverSeedCount, 12), 0)
+}
+
+// A voter of wire version 9 does not report the voters that it fails to reach.
+func TestElectionsEndInPartialPartitionDuringUpgrade(t *testing.T) {
+	t.Parallel()
+	for _, oldVoterCount := range []int{1, 4} {
+		checkStaticPartialPartition(t, max(*failoverSeedCount/8, 4), oldVoterCount)
+	}
+}
+
+// The preferred leader, node 1, reaches only two voters, which do not reach each other. It must lead again after the partition.
+func checkStaticPartialPartition(t *testing.T, seedCount uint64, oldVoterCount int) {
+	runSeeds(t, seedCount, func(seed uint64) {
 		chosen := getScenarioSettings(5, 0)
+		chosen.startsAtVersion9 = oldVoterCount > 0
 		chosen.minLatency, chosen.maxLatency = 10*time.Millisecond, 140*time.Millisecond
 		result := runScript(seed, getTraceOutput(), chosen, func(s *simulation) {
+			for _, n := range s.nodes[:oldVoterCount] {
+				n.omittedKind = message.SilentVotersKind
+			}
 			s.waitUntilServing()
 			s.runUntil(func() bool { return isLeader(s.getNode(1)) })
 			var followers nodeIDs

@@ -13,6 +13,7 @@ import (
 	clustersettings "github.com/leasekv/leasekv/internal/cluster/settings"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/callqueue"
+	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/storage"
@@ -35,6 +36,7 @@ type node struct {
 	schedulingDelay time.Duration
 	stealShare      float64 // Set by stealCPUTime.
 	packetStall
+	omittedKind message.Kind // If not zero, the node sends no lease record of it, like an earlier release.
 	// backups are copies of the disk, and formerHosts the disks that the node has left when it moved.
 	backups, formerHosts []archivedDisk
 

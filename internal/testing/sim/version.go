@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/engine/message"
 )
 
 // unknownKind is a record kind that no version has yet.
@@ -19,4 +20,14 @@ func extendRecords(payload []byte) (extended []byte) {
 		extended = wire.AppendBytes(wire.AppendUvarints(append(extended, unknownKind), rangeID), []byte{1, 2, 3})
 	}
 	return extended
+}
+
+// omitRecords rewrites a message as an earlier version, which has no records of omittedKind, would send it.
+func omitRecords(payload []byte, omittedKind message.Kind) (remaining []byte) {
+	for reader := wire.NewReader(payload); reader.HasMore(); {
+		if kind, rangeID, body := reader.ReadUint8(), reader.ReadUvarint(), reader.ReadBytes(); message.Kind(kind) != omittedKind {
+			remaining = wire.AppendBytes(wire.AppendUvarints(append(remaining, kind), rangeID), body)
+		}
+	}
+	return remaining
 }
