@@ -107,7 +107,7 @@ func (a *Admission[Write]) getMaxQueuedCost() Cost {
 	}
 	// Without a queue, the origins' windows limit the delivery rate. A write occupies its window for up to a second even then,
 	// so a window of that rate alone would never grow again.
-	if a.Queue.GetCost(OrdinaryClass) == 0 && commits.getOldestAge(commits.updatedAt) < commits.getMaxDelay() {
+	if a.Queue.GetCost(OrdinaryClass) == 0 && commits.getQueueAge(commits.updatedAt) < commits.getMaxDelay() {
 		delay *= 2
 	}
 	return min(cost, Cost(commits.getSize(delay)/max(commits.meanWriteSize, 1))*GetCost(int(commits.meanWriteSize)))
@@ -136,7 +136,7 @@ func (a *Admission[Write]) HasQueue() bool {
 // UpdateRates is called at each renewal.
 func (a *Admission[Write]) UpdateRates(now clock.Instant, feedback Feedback) {
 	hasLostAllRanges := feedback.RangeShare == 0 && a.rates.rangeShare > 0
-	for _, window := range [...]*commitWindow{&a.commits[OrdinaryClass], &a.commits[BulkClass], &a.expansion[0].commits, &a.expansion[1].commits} {
+	for _, window := range a.listCommitWindows() {
 		window.baseDelay, window.jitter = feedback.CommitDelay, feedback.Jitter
 		if window.advanceTime(now); hasLostAllRanges { // The delivery rate now decays to zero, and must not limit the ranges that return.
 			window.queuedUntil = 0

@@ -23,6 +23,7 @@ type commitWindow struct {
 	DeliveryWindow
 	baseDelay, jitter time.Duration // Of a commit without a queue.
 	queuedUntil       clock.Instant
+	lastOutageAt      clock.Instant
 	// isQueueRecurring is set if the recent queue formed while an earlier one, which had drained, was recent. One outage does not explain that.
 	hasDrained, isQueueRecurring bool
 	hasLateFeed                  bool
@@ -40,6 +41,11 @@ func (w *commitWindow) recordWriteSize(size int) {
 
 func (w *commitWindow) getMaxDelay() time.Duration {
 	return w.baseDelay + w.jitter + maxCommitQueueDelay
+}
+
+// getQueueAge returns the age of the oldest uncommitted write, without the time before the end of an outage.
+func (w *commitWindow) getQueueAge(now clock.Instant) time.Duration {
+	return min(w.getOldestAge(now), now.Sub(w.lastOutageAt))
 }
 
 func (w *commitWindow) hasRecentQueue() bool { return w.updatedAt < w.queuedUntil }
@@ -60,13 +66,25 @@ func (w *commitWindow) getAllowedSize() float64 {
 func (w *commitWindow) hasCapacity(now clock.Instant, maxUsage float64) bool {
 	w.advanceTime(now)
 	usage := float64(w.sentOffset-w.confirmedOffset) / w.getAllowedSize()
-	if w.getOldestAge(now) <= w.getMaxDelay() {
+	if w.getQueueAge(now) <= w.getMaxDelay() {
 		w.hasDrained = true
 	} else if usage >= 1 {
 		w.isQueueRecurring = w.hasRecentQueue() && (w.isQueueRecurring || w.hasDrained)
 		w.queuedUntil, w.hasDrained = now.Add(commitQueueHistoryDuration), false
 	}
 	return usage < maxUsage || usage < burstGain*maxUsage && !w.hasRecentQueue()
+}
+
+func (a *Admission[Write]) listCommitWindows() [4]*commitWindow {
+	return [...]*commitWindow{&a.commits[OrdinaryClass], &a.commits[BulkClass], &a.expansion[0].commits, &a.expansion[1].commits}
+}
+
+// RecordOutage notes that this leader could commit nothing until now. The delivery rate has decayed meanwhile, and says nothing
+// about the capacity, so the writes that waited are no queue.
+func (a *Admission[Write]) RecordOutage(now clock.Instant) {
+	for _, window := range a.listCommitWindows() {
+		window.queuedUntil, window.lastOutageAt = 0, now
+	}
 }
 
 // SetLateFeed takes whether any holder reports that the network delays its feed.

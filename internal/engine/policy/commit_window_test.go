@@ -29,3 +29,20 @@ func TestOnlyRecurringQueuesEndTheAllowanceForJitter(t *testing.T) {
 	now = now.Add(commitQueueHistoryDuration)
 	require.InDelta(t, 1, measureAllowedDelayAfterQueue(), 0.01)
 }
+
+func TestWritesThatWaitedForAnOutageAreNoQueue(t *testing.T) {
+	var admission Admission[int]
+	window, now := &admission.commits[OrdinaryClass], clock.Instant(time.Hour)
+	for range 1000 {
+		window.AddWrite(now, unitSize)
+	}
+	hasQueueAfter := func(delay time.Duration) bool {
+		now = now.Add(delay)
+		window.hasCapacity(now, 1)
+		return window.hasRecentQueue()
+	}
+	require.True(t, hasQueueAfter(2*time.Second))
+	admission.RecordOutage(now)
+	require.False(t, hasQueueAfter(window.getMaxDelay()))
+	require.True(t, hasQueueAfter(time.Millisecond))
+}

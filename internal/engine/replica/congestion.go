@@ -32,7 +32,7 @@ type congestionState struct {
 	detector                                           policy.CongestionDetector
 	pacer                                              policy.MessagePacer
 	votedRanges, ledRanges                             lateEntryCounter
-	excusesNoStallUntil                                clock.Instant
+	excusesNoStallUntil, lastWriteOutageAt             clock.Instant
 	// status is GeneralCongestion while most voters or most sites have a queue, whatever its cause.
 	status policy.Congestion
 }

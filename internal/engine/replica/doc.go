@@ -51,6 +51,7 @@
 //   - recordStall precedes updateHealth, which would otherwise count a pause of the process as a slow disk.
 //   - checkClock and renewLeases precede updateHealth, which reads the clock's bound and the count of timely voters.
 //   - updateHealth also detects overload, which lowers tickBudget. The steps that spend that budget follow it.
+//   - detectWriteOutage reads the isolation that updateHealth has found.
 //   - sweepReplicas activates ranges, and the reset of postponement.nearlyOverdue empties a list that their ticks
 //     fill, so both precede the ticks of the active replicas.
 //   - Those ticks measure the feed lag and count the recovering ranges, for updateHealth in the next tick.

@@ -388,6 +388,7 @@ func (e *Engine) runTick() {
 	e.detectLapsedHolders(stall)
 	e.detectStalledHolders()
 	e.updateHealth()
+	e.detectWriteOutage(stall)
 	e.updateOwnExclusion(elapsed)
 	if e.isOverloadRecent() {
 		e.tickBudget.transfers, e.tickBudget.rosterChanges = min(entryCount/4, 4), min(entryCount, 32)

@@ -91,7 +91,7 @@ func (op *operation) recordDelivery(committed *rangelog.Entry) {
 	}
 	e.origin.proposalWindow.RecordDelay(op.getExpectedSize(), e.clock.now.Sub(op.firstSentAt))
 	if leader != nil && leader == op.firstTarget && e.origin.operationBytes > 2*policy.MinDeliveryWindow {
-		e.origin.lastProposalDelay = proposalDelay{min(e.clock.now.Sub(op.firstSentAt), clientTimeout), e.clock.now}
+		e.origin.lastProposalDelay = proposalDelay{min(e.clock.now.Sub(max(op.firstSentAt, e.congestionMonitor.lastWriteOutageAt)), clientTimeout), e.clock.now}
 		leader.window.proposalDelay = proposalDelay{max(leader.window.proposalDelay.getEstimate(e.clock.now), e.origin.lastProposalDelay.delay), e.clock.now}
 	}
 }

@@ -54,8 +54,12 @@ func sortVotersFirst(sites []topology.Site) []topology.Site {
 }
 
 func getTimingSettings(network *wan.Topology) settings {
+	return getTimingSettingsWithVoters(network, 5)
+}
+
+func getTimingSettingsWithVoters(network *wan.Topology, voterCount int) settings {
 	sites := sortVotersFirst(network.Sites)
-	chosen := getScenarioSettings(5, len(sites)-5)
+	chosen := getScenarioSettings(voterCount, len(sites)-voterCount)
 	chosen.rangeCount, chosen.visibility.Mode, chosen.checkpointInterval = timingRangeCount, replica.ScheduleAll, 2*time.Second
 	chosen.clockBound, chosen.diskLatency, chosen.jitter = time.Millisecond, 2*time.Millisecond, time.Millisecond
 	chosen.leaderSites = getSimulatedSiteNames(sites, strings.Split(*timingLeaderSites, ","))
