@@ -19,6 +19,8 @@ A refusal does not save the key, so the origin still shortens the waits that it 
 Such an outage usually changes the leader, and a new one does not know which keys its predecessor has deleted. Refusing every absent key would fail each new counter, so the leader compares the key's version with an index from before the
 deadline: the origin's committed index, the version of the session's deduplication record, or [without one](bugs/removed-record-hides-expired-key.md) the tombstone floor. That misses a deletion whose tombstone is already purged, which takes a call of over 35 s.
 
+[Every voter now remembers the expirations](bugs/late-renewal-finds-recreated-key.md) for a minute, and that comparison remains only for those that it lacks.
+
 **Limits.** A node remembers at least one deadline for each 16 KiB of an engine's memory, and forgets the oldest beyond that.
 A client library that resends after `TRYAGAIN` by itself gets the reply for an absent key.
 

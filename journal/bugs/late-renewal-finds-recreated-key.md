@@ -1,20 +1,34 @@
-# A delayed renewal extended another client's lock
+| A new leader, or any after 5 to 10 s, did not know of the expiry. It suspected one only if the key was absent | Fixed, see below |
+| A renewal that was delayed only in transit was never refused for a sealed key | Fixed: it is refused if it would delete the new key or change its deadline |
 
-**Found by** an independent tester (a model) of [the refusal of late renewals](renewal-waits-in-client.md).
+**Fix.** An entry already named the expired records that it deletes, and now also those that it overwrites. Every voter records them for the 60 s of a call, in the map that only leaders had.
+What a voter lacks, after a start, a snapshot or an overflow of the map, has an upper bound: the range's last seal, or a stored time that only unsealed expirations raise.
+Only a write that started over 1 s before that bound is judged by its key's version, now whether or not the key exists.
 
-**Symptom.** A Go client took a lock for 6 s, and its `PEXPIRE` waited through a partition of 7 s. Another client took the expired lock. The call then replied 1.
-
-| Cause | State |
+| Option | Why not |
 |---|---|
-| After an uncertain attempt, the client resent a refused renewal until the leader had forgotten the expiry | Fixed: that refusal always ends the attempts (`TestLateRenewalIsNotResentAfterAnUncertainAttempt`) |
-| A pipeline trusted a `PTTL` that had waited through the outage, and showed the new key | Fixed: reads that end after 5 s prove nothing (`TestLateBatchReportsAgeOfPipelineOnlyForExpiringKey`) |
-| A new leader, or any after 5 to 10 s, does not know of the expiry. It suspects one only if the key is absent | Open (`TestLateRenewalIsRefusedAfterItsKeyIsCreatedAgain`) |
+| Refuse if the key has any write since the start of the call, whenever the leader is new | A new session dates that start only by the tombstone floor, so most increments would fail after the pause of a node that also leads. Not built |
+| Only the stored bound, without records at followers | A seal is up to 1 s ahead, so an ordinary failover could refuse the calls in progress on busy keys. Not built |
+| The timestamp of the log's last write as the bound | The log of an idle range is empty, so every call that waited for a restart would be suspected. Not built |
+| A record carries the index of its key's creation | Exact, but it changes the format of every record, snapshot and backup. Not built |
+| Refuse every timely write of a recreated key that was delayed in transit | A failover could then fail increments of short-lived counters at other nodes. Not built |
 
-**Designs for the last,** none of them built:
+**Tests.** `TestLateRenewalIsRefusedAfterItsKeyIsCreatedAgain`, and eight scenarios in `recreated_key_scenario_test.go` with nine new mutations.
 
-- Refuse if the key has any write since the start of the call. A new session dates that start only by the tombstone floor, so most increments would fail after the pause of a node that also leads.
-  Limiting that to keys with an expiration time still fails daily counters.
-- Every voter remembers the expirations in its committed entries for the 60 s of a call. That is exact, and would also end the refusals of keys that were only deleted. It costs memory for each expired key, and a restarted voter still lacks them.
-- A record carries the index of its key's creation. That is exact too, but changes the stored format.
+On real processes (three voters, 16 ranges), eight Go clients renewed locks 5.3 s early with `PEXPIRE`, a script or a transaction of two keys. Their packets were dropped for 7.2 s, and another client took the expired locks.
+Four more renewed keys that were written meanwhile, but had not expired. One run each:
 
-**Cost.** A call whose earlier attempt takes effect after such a refusal ends as uncertain, where a further resend might have got its reply.
+| Fault before the packet loss ended | Other clients' locks extended, before | After | Unexpired keys renewed, both |
+|---|---|---|---|
+| One voter is killed | 4 of 8 | 0 | 4 of 4 |
+| All voters are killed and started | 8 of 8 | 0 | 4 of 4 |
+
+**Cost.**
+
+- A call whose earlier attempt takes effect after such a refusal ends as uncertain, where a further resend might have got its reply.
+- A write that meets no expired record stores, sends and allocates nothing more. An entry that overwrites one has about 14 more bytes.
+- Each voter, not only the leader, inserts into a map for each expired key. The map's limit is unchanged.
+- A range that deletes unsealed keys, as without scheduled visibility, stores its metadata up to four times a second.
+- A leader that lacks expirations now also refuses writes of existing keys that were written during the wait. In exchange, a leader that has them no longer refuses keys that a client has deleted.
+
+**Limits.** A plain `SET` loads no record, so its entry names no expiration; it would have replaced an unexpired key too. A leader of `ef148fdb` names only the deletions.

@@ -79,8 +79,9 @@ type Entry struct {
 	Schedule
 	Keys KeySet
 	// summary and orderedCount let a search skip the entry's predecessors. They are set when it first joins a committed log.
-	summary      *BlockSummary
-	orderedCount uint32
+	summary       *BlockSummary
+	orderedCount  uint32
+	historyOffset uint32 // In Data, or zero. It fills padding, so that DecodeEntry allocates 352 bytes.
 	// Stamp has the timestamp if that is not VisibleAt. The entry is not visible before it either.
 	Stamp       Schedule
 	SealedUntil int64 // Seal.Until of a SealEntry, and otherwise zero.
@@ -91,7 +92,6 @@ type Entry struct {
 	// IsStampInexact is set if the timestamp may precede the proposal.
 	IsStampInexact bool
 	userOffset     uint32 // In Data, or zero.
-	historyOffset  uint32 // In Data, or zero.
 	Data           []byte
 	Request        RequestID
 	Reply          []byte

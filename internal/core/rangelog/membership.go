@@ -33,7 +33,7 @@ type Membership struct {
 	// IsAwaitingQuorum is set in an epoch that a node of wire version 6 began as its only voter, until the first holder is admitted.
 	// No voter runs in such an epoch.
 	IsAwaitingQuorum bool
-	Seals            Seals
+	Expiry
 }
 
 // EpochOrigin describes the recovery that began an epoch (rule R8). It is zero if Ancestry is unknown.
@@ -62,7 +62,7 @@ func (m *Membership) FindMember(node topology.NodeID) Member {
 func (m *Membership) applyEntry(next *Entry) *Membership {
 	switch next.Kind {
 	case VoterEntry:
-		changed := &Membership{Voters: next.Change.Voters, Roster: m.Roster, Origin: m.Origin, IsAwaitingQuorum: m.IsAwaitingQuorum, Seals: m.Seals}
+		changed := &Membership{Voters: next.Change.Voters, Roster: m.Roster, Origin: m.Origin, IsAwaitingQuorum: m.IsAwaitingQuorum, Expiry: m.Expiry}
 		if !slices.Contains(changed.Voters, next.Change.ChangedVoter) {
 			changed.RemovedVoter = next.Change.ChangedVoter
 		}
@@ -78,13 +78,14 @@ func (m *Membership) applyEntry(next *Entry) *Membership {
 				roster = slices.Insert(roster, index, change)
 			}
 		}
-		return &Membership{Voters: m.Voters, Roster: roster, Origin: m.Origin, IsAwaitingQuorum: m.IsAwaitingQuorum && len(roster) == 0, Seals: m.Seals}
-	case SealEntry:
-		changed := *m
-		changed.Seals = m.Seals.AddEntries(next)
-		return &changed
+		return &Membership{Voters: m.Voters, Roster: roster, Origin: m.Origin, IsAwaitingQuorum: m.IsAwaitingQuorum && len(roster) == 0, Expiry: m.Expiry}
 	default:
-		return m
+		if !m.isChangedBy(next) {
+			return m
+		}
+		changed := *m
+		changed.Expiry = m.ApplyEntries(next)
+		return &changed
 	}
 }
 

@@ -25,7 +25,7 @@ type Metadata struct {
 func (m Metadata) Encode() []byte {
 	buffer := wire.AppendUvarints(nil, metadataVersion, m.ConsistentFrom.Index, uint64(m.Membership.RemovedVoter))
 	buffer = appendMembers(field.AppendVoters(buffer, m.Membership.Voters), m.Membership.Roster)
-	buffer = m.Lineage.AppendTo(wire.AppendUvarints(buffer, m.ConsistentFrom.Term, wire.EncodeBool(m.Membership.IsAwaitingQuorum), 0))
+	buffer = m.Lineage.AppendTo(wire.AppendUvarints(buffer, m.ConsistentFrom.Term, wire.EncodeBool(m.Membership.IsAwaitingQuorum), uint64(m.Membership.UnsealedBound)))
 	origin, seals := m.Membership.Origin, m.Membership.Seals
 	if len(origin.Ancestry)+len(seals) > 0 {
 		buffer = origin.Ancestry.AppendTo(buffer)
@@ -46,7 +46,7 @@ func DecodeMetadata(data []byte) (Metadata, error) {
 	decoded.Membership = &Membership{RemovedVoter: field.ReadNodeID(&reader), Voters: field.ReadVoters(&reader), Roster: readMembers(&reader)}
 	if version >= 2 {
 		decoded.ConsistentFrom.Term, decoded.Membership.IsAwaitingQuorum = reader.ReadUvarint(), reader.ReadBool()
-		reader.ReadUvarint() // Only wire version 6 uses this timestamp.
+		decoded.Membership.UnsealedBound = int64(reader.ReadUvarint())
 		decoded.Lineage = lineage.Read(&reader)
 		if ancestry := lineage.ReadAncestry(&reader); len(ancestry) > 0 {
 			decoded.Membership.Origin = EpochOrigin{ancestry, field.ReadVoters(&reader), reader.ReadUvarint()}

@@ -15,6 +15,7 @@ const (
 	hasPassedExpirationsFlag
 	isStampInexactFlag // It names no field.
 	hasHistoryFlag
+	hasOverwrittenExpirationsFlag // Its field precedes the history. Releases before cluster version 10 ignore it.
 )
 
 // typicalStampSize is the capacity that EncodeCommand leaves for AppendStamp, beyond what its own estimate leaves.

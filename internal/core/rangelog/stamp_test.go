@@ -20,7 +20,8 @@ func TestStampEncoding(t *testing.T) {
 	}{
 		{schedule: when}, {schedule: when, user: "app", expectedSize: 5}, {stamp: when, expectedSize: 8}, {stamp: when, user: "app", expectedSize: 12},
 		{schedule: when, effects: ExpirationEffects{HasRelativeExpiration: true}, expectedSize: 1},
-		{stamp: when, user: "app", effects: ExpirationEffects{true, 1.8e12, []int64{1.7e12}}, expectedSize: 24},
+		{stamp: when, user: "app", effects: ExpirationEffects{true, 1.8e12, []int64{1.7e12}, nil}, expectedSize: 24},
+		{schedule: when, effects: ExpirationEffects{OverwrittenExpirations: []KeyExpiration{{1<<32 - 1, 1.7e12}}}, expectedSize: 14},
 		{stamp: when, isInexact: true, expectedSize: 8},
 	} {
 		data := EncodeCommand(RequestID{}, test.schedule, nil, []storage.Write{{Key: []byte("key")}})

@@ -1,7 +1,8 @@
 package replica
 
 import (
-	"time"
+	"bytes"
+	"slices"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
@@ -11,40 +12,38 @@ import (
 )
 
 // Rule R10: the leader cannot protect a renewal that it does not have yet, because it waits in its client, in its connection or at its origin. If its key
-// has expired meanwhile, the leader refuses it, instead of evaluating it on an absent key. A delay in transit alone causes no refusal:
-// the failure of a leader must fail no write of another node. The exception is a renewal that a later write has overtaken before
-// the leader sealed or deleted its key, as the order of the resends after an election can cause.
-
-// replacedExpiration describes an expired record that an entry has deleted or overwritten.
-type replacedExpiration struct {
-	expiresAt int64
-	// wasRenewable is set if a client's write replaced the record while it was unsealed.
-	wasRenewable bool
-}
+// has expired meanwhile, the leader refuses it, instead of evaluating it on an absent or recreated key. A delay in transit alone causes no refusal:
+// the failure of a leader must fail no write of another node. One exception is a renewal that a later write has overtaken before
+// the leader sealed or deleted its key, as the order of the resends after an election can cause. The other would change the lifetime of a recreated key.
 
 // refuseLateRenewal replaces the outcome of p if its client sent it in time for an expiration that has taken effect. records are
 // those of the evaluation at now.
 func (v *voter) refuseLateRenewal(p *proposal, records []storage.Record, now clock.Interval, outcome *command.Outcome, when *rangelog.Schedule) {
-	e, keys := v.replica.engine, p.request.Keys
 	if p.request.Priority == command.LowPriority || !p.request.IsConditionalWrite() {
 		return
 	}
 	first := getFirstProtectedTime(p.Arrival) - p.Submission.WaitTime.Milliseconds()
-	// replacedExpirations lacks what has happened before this time.
-	knownSince := convertToUnixMilliseconds(e.clock.expiryTime.Earliest) - min(e.clock.now.Sub(v.leader.electedAt), recentMapRetention).Milliseconds()
-	for index, key := range keys {
+	for index, key := range p.request.Keys {
 		record := &records[index]
+		replaced := v.replica.engine.maintenance.expiry.history.findExpirationSince(key, first)
+		mayBeReplaced := replaced.expiresAt != 0 || first <= v.replica.getHistoryStart() && record.Version > v.findIndexBefore(first, p, records)
 		var isRefused bool
 		if p.Submission.WaitTime == 0 {
-			isRefused = v.isOvertakenRenewal(p, key, record, now)
+			isRefused = v.isOvertakenRenewal(p, replaced, record, now) || mayBeReplaced && changesLifetime(outcome, key, record)
 		} else {
-			mayHaveExpired := first <= knownSince && !record.Exists && record.Version > v.findIndexBefore(first, p, records)
-			isRefused = max(getPassedExpiration(record, now), e.findReplacedExpiration(key).expiresAt) >= first || mayHaveExpired
+			isRefused = getPassedExpiration(record, now) >= first || mayBeReplaced
 		}
 		if isRefused && !p.request.IsIDKey(index) && !isStoredReply(p.request, records, outcome) {
 			*outcome, *when = command.Outcome{Reply: []byte(protocol.ReplyLateRenewal)}, rangelog.Schedule{}
 		}
 	}
+}
+
+// changesLifetime reports whether outcome deletes record, the existing record of key, or changes its expiration time.
+func changesLifetime(outcome *command.Outcome, key []byte, record *storage.Record) bool {
+	return record.Exists && slices.ContainsFunc(outcome.Writes, func(write storage.Write) bool {
+		return (!write.Exists || write.ExpiresAt != record.ExpiresAt) && bytes.Equal(write.Key, key)
+	})
 }
 
 // isStoredReply reports whether outcome repeats the reply of an earlier attempt, from a deduplication record or the id-keys.
@@ -56,17 +55,16 @@ func isStoredReply(request *command.Request, records []storage.Record, outcome *
 	return isDeduplicated && len(outcome.Writes) == 0
 }
 
-// isOvertakenRenewal reports whether only a later write in the log keeps p from finding key, whose record it evaluates at now.
-func (v *voter) isOvertakenRenewal(p *proposal, key []byte, record *storage.Record, now clock.Interval) bool {
+// isOvertakenRenewal reports whether only a later write in the log keeps p from finding a key, whose record it evaluates at now.
+func (v *voter) isOvertakenRenewal(p *proposal, replaced replacedExpiration, record *storage.Record, now clock.Interval) bool {
 	e, first := v.replica.engine, getFirstProtectedTime(p.Arrival)
 	if first > convertToUnixMilliseconds(e.clock.expiryTime.Earliest) || !p.request.CanRenewKey() {
 		return false
 	}
-	replaced := e.findReplacedExpiration(key)
-	return getPassedExpiration(record, now) >= first && !v.isSealed(p, record) || replaced.wasRenewable && replaced.expiresAt >= first
+	return getPassedExpiration(record, now) >= first && !v.isSealed(p, record) || replaced.wasRenewable
 }
 
-// findIndexBefore returns a log index that the deletion of a key which expires at expiresAt or later would follow, or zero.
+// findIndexBefore returns a log index that the replacement of a record which expires at expiresAt or later would follow, or zero.
 func (v *voter) findIndexBefore(expiresAt int64, p *proposal, records []storage.Record) uint64 {
 	switch {
 	case expiresAt > p.Arrival.Time:
@@ -91,18 +89,9 @@ func getPassedExpiration(record *storage.Record, now clock.Interval) int64 {
 // recordReplacedExpirations follows an evaluation with writes, which may delete or overwrite the expired ones of records.
 func (v *voter) recordReplacedExpirations(p *proposal, records []storage.Record, now clock.Interval) {
 	e, request := v.replica.engine, p.request
-	oldestRelevant := (time.Duration(now.Earliest) - recentMapRetention).Milliseconds()
 	for index, key := range request.Keys {
-		if expiresAt := getPassedExpiration(&records[index], now); expiresAt != 0 && expiresAt > oldestRelevant {
-			e.leadership.replacedExpirations.setValue(e, rangelog.HashKey(key), replacedExpiration{expiresAt, request.IsConditionalWrite() && !v.isSealed(p, &records[index])})
+		if expiresAt := getPassedExpiration(&records[index], now); expiresAt != 0 {
+			e.maintenance.expiry.history.recordExpiration(e, rangelog.HashKey(key), replacedExpiration{expiresAt, request.IsConditionalWrite() && !v.isSealed(p, &records[index])})
 		}
 	}
-}
-
-// findReplacedExpiration returns the zero value unless this node, as a leader, has recently replaced an expired record of key.
-func (e *Engine) findReplacedExpiration(key []byte) (replaced replacedExpiration) {
-	if !e.leadership.replacedExpirations.isEmpty() {
-		replaced, _ = e.leadership.replacedExpirations.findValue(rangelog.HashKey(key))
-	}
-	return replaced
 }

@@ -22,6 +22,7 @@ type expiryState struct {
 	deletions         deletionPacer
 	unsealedReplicas  []*replica // Those with unsealedExpirations.
 	delayedReads      []delayedRead
+	history           expirationHistory
 }
 
 // rangeExpiry is a leader's progress through the expiration times of one range. Times are in Unix milliseconds.
@@ -30,6 +31,8 @@ type rangeExpiry struct {
 	// unsampledUntil ends the last interval whose expiration times the sample does not represent.
 	unsampledUntil int64
 	scanProgress   expiryscan.Progress
+	// unrecordedUntil bounds the expiration times of the entries that expiryState.history never had.
+	unrecordedUntil int64
 	// protectedSince began a series of scans whose deletions a waiting write has prevented, the last at lastProtectedAt.
 	protectedSince, lastProtectedAt clock.Instant
 }

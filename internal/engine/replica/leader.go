@@ -64,9 +64,7 @@ type leaderState struct {
 	admission       policy.Admission[waitingWrite]
 	proposalBytes   int64 // Of queued proposals, and of proposed entries that are not released.
 	largeExpansions largeExpansions
-	// replacedExpirations has the expiration times of the expired records that were deleted or overwritten, for refuseLateRenewal.
-	replacedExpirations recentMap[rangelog.KeyHash, replacedExpiration]
-	lastTransferAt      clock.Instant
+	lastTransferAt  clock.Instant
 	// lastResendAt is when a resent proposal of any range last arrived. The ranges share the streams of their origins.
 	lastResendAt clock.Instant
 	// messageBuffer is the array of Ready.Messages, which are sent before another Ready is taken.
@@ -83,6 +81,7 @@ func (v *voter) startLeading() {
 		v.leader.untimedIndex = v.log.Base.Index
 	}
 	v.pruneWriteIndex()
+	v.recordPendingExpirations()
 	e.leadership.rangeCount++
 	v.replica.isLeader.Store(true)
 	v.mergeDeadlines()

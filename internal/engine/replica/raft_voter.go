@@ -54,6 +54,7 @@ func (r *replica) isVoting() bool { return r.voter != nil && r.voter.raft != nil
 
 func (r *replica) createVoter(epoch lineage.Epoch, logState recovery.State) *voter {
 	r.voter = &voter{replica: r, epoch: epoch, recovery: r.engine.newRecoveryState(logState)}
+	r.resetExpirationHistory()
 	r.requestCheckpoint()
 	r.requestReconciliation()
 	return r.voter

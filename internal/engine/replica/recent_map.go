@@ -28,11 +28,20 @@ func (m *recentMap[Key, Value]) findValue(key Key) (value Value, isFound bool) {
 	return value, isFound
 }
 
+func (m *recentMap[Key, Value]) isFull(e *Engine) bool {
+	return int64(len(m.current)) > e.options.MemoryBytes/memoryPerRecentEntry
+}
+
+// rotateGenerations drops the previous generation.
+func (m *recentMap[Key, Value]) rotateGenerations(now clock.Instant) {
+	m.current, m.previous, m.rotatedAt = nil, m.current, now
+}
+
 func (m *recentMap[Key, Value]) setValue(e *Engine, key Key, value Value) {
-	if m.current == nil || int64(len(m.current)) > e.options.MemoryBytes/memoryPerRecentEntry {
-		if m.current != nil {
-			m.previous = m.current
-		}
+	if m.isFull(e) {
+		m.rotateGenerations(e.clock.now)
+	}
+	if m.current == nil {
 		m.current, m.rotatedAt = map[Key]Value{}, e.clock.now
 	}
 	m.current[key] = value
@@ -40,6 +49,6 @@ func (m *recentMap[Key, Value]) setValue(e *Engine, key Key, value Value) {
 
 func (m *recentMap[Key, Value]) dropOldEntries(now clock.Instant) {
 	if now.Sub(m.rotatedAt) >= recentMapRetention {
-		m.current, m.previous, m.rotatedAt = nil, m.current, now
+		m.rotateGenerations(now)
 	}
 }

@@ -183,9 +183,9 @@ func (r *replica) beginEpoch(order forcedrecovery.Resumption, history forcedreco
 		previous := r.orphanedPosition
 		if r.state.IsLoaded {
 			e.queueUpdate(storage.Update{Range: r.id, Metadata: r.encodeMetadata()})
-			previous, membership.Seals = r.state.Visible, r.state.GetMembership(r.state.Visible.Index).Seals
+			previous, membership.Expiry = r.state.Visible, r.state.GetMembership(r.state.Visible.Index).Expiry
 		}
-		membership.Seals = membership.Seals.AddEntries(entries...)
+		membership.Expiry = membership.ApplyEntries(entries...)
 		for _, next := range entries {
 			e.queueUpdate(storage.Update{Range: r.id, Writes: next.Writes})
 			r.queueChange(next, previous)

@@ -169,6 +169,7 @@ func (r *replica) resetState(position storage.Position, stored rangelog.Metadata
 	r.hasHadCopy, r.uncopiedLogBytes, r.orphanedPosition = true, 0, storage.Position{}
 	r.state.IsLoaded, r.state.Log, r.state.BaseMembership, r.state.ConsistentFrom = true, rangelog.Log{Base: position}, stored.Membership, stored.ConsistentFrom
 	r.state.Visible, r.state.StoredIndex, r.sampledIndex = position, position.Index, position.Index
+	r.resetExpirationHistory()
 	r.generation, r.fedIndex = r.generation+1, 0
 	r.engine.options.Changes.SetHead(r.id, position)
 	// clampReleasedIndex finds the promises beyond the log through ReleasedIndex.

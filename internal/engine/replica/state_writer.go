@@ -82,8 +82,12 @@ type indexMark struct {
 func (r *replica) storeEntry(next *rangelog.Entry, previous storage.Position) {
 	e := r.engine
 	update := storage.Update{Range: r.id, Writes: next.Writes, Applied: next.Position}
-	if next.Change != nil || next.Kind == rangelog.SealEntry || next.Term != previous.Term {
+	raisesBound := next.ReplacesExpiredRecord() && next.Membership != r.state.GetMembership(previous.Index)
+	if next.Change != nil || next.Kind == rangelog.SealEntry || next.Term != previous.Term || raisesBound {
 		update.Metadata = r.encodeMetadata()
+	}
+	if r.voter != nil {
+		e.recordExpirationsOfEntry(next)
 	}
 	if next.Kind == rangelog.DictionaryEntry {
 		r.cacheDictionaries(next)

@@ -166,7 +166,7 @@ func (e *evaluation) evaluateRequest(r *Request, records []storage.Record) Outco
 		return expiries.replaceReply(AppendError(nil, newWrittenSizeError(size)))
 	}
 	if !r.IsBlind {
-		outcome.RenewedExpiration = e.findRenewedExpiration(records)
+		outcome.RenewedExpiration, outcome.OverwrittenExpirations = e.findRenewedExpiration(records), e.listOverwrittenExpirations(r, records)
 	}
 	outcome.HasRelativeExpiration = e.hasRelativeExpiration(r, records)
 	if outcome.Reply = e.reply; r.call != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
@@ -16,6 +17,15 @@ func (e *evaluation) listPassedExpirations() (expirations []int64) {
 	for _, state := range e.states {
 		if state.isChanged {
 			expirations = append(expirations, state.expiredAt)
+		}
+	}
+	return expirations
+}
+
+func (e *evaluation) listOverwrittenExpirations(r *Request, records []storage.Record) (expirations []rangelog.KeyExpiration) {
+	for keyIndex := range e.states {
+		if previous := records[keyIndex].ExpiresAt; e.hasExpired(previous) && e.states[keyIndex].expiredAt == 0 {
+			expirations = append(expirations, rangelog.KeyExpiration{Hash: rangelog.HashKey(r.Keys[keyIndex]), ExpiresAt: previous})
 		}
 	}
 	return expirations

@@ -24,6 +24,9 @@ func evaluateAtIndex10(t *testing.T, lines string, records ...storage.Record) Ou
 }
 
 func TestExpirationEffects(t *testing.T) {
+	newOverwrite := func(key string) rangelog.ExpirationEffects {
+		return rangelog.ExpirationEffects{OverwrittenExpirations: []rangelog.KeyExpiration{{Hash: rangelog.HashKey([]byte(key)), ExpiresAt: 2000}}}
+	}
 	for _, test := range []struct {
 		lines     string
 		expiresAt int64
@@ -36,9 +39,9 @@ func TestExpirationEffects(t *testing.T) {
 		{"INCREX k PX 50 ENX", 3000, rangelog.ExpirationEffects{RenewedExpiration: 3000}},
 		{"EXISTS k; SET {k}other 1", 2001, rangelog.ExpirationEffects{RenewedExpiration: 2001}},
 		{"INCREX k PX 50 ENX", 0, rangelog.ExpirationEffects{HasRelativeExpiration: true}},
-		{"ONCE {k}id 60 INCR k", 2000, rangelog.ExpirationEffects{}},
-		{"SET k 1 NX", 2000, rangelog.ExpirationEffects{}},
-		{"SET k 1; DEL k", 2000, rangelog.ExpirationEffects{}},
+		{"ONCE {k}id 60 INCR k", 2000, newOverwrite("{k}id")},
+		{"SET k 1 NX", 2000, newOverwrite("k")},
+		{"SET k 1; DEL k", 2000, newOverwrite("k")},
 		{"DEL k; SET {k}other 1", 2000, rangelog.ExpirationEffects{PassedExpirations: []int64{2000, 0}}},
 	} {
 		record := storage.Record{Value: []byte("1"), ExpiresAt: test.expiresAt, Exists: true}

@@ -121,18 +121,8 @@ var renewalScenarios = []scenario{
 		s.requireRawReplies([]*string{s.submitLine(4, command.PipelinedPriority, line)}, "*1\r\n:0\r\n")
 		s.requireRawReplies([]*string{s.submitRequest(4, request, command.PipelinedPriority)}, "*1\r\n:0\r\n")
 	}},
-	{"record-is-removed-during-resent-renewal", 3, 1, useScheduledWrites, func(s *simulation) {
-		for _, sessionID := range []string{"late", "absent"} {
-			s.submitAttempt(sessionID, 1, s.getNode(4).process.ReadFast().Elapsed, "DEL lock")
-		}
-		s.runFor(55 * time.Second)
-		s.runUntilLockMargin(3 * time.Second)
-		startedAt := s.getNode(4).process.ReadFast().Elapsed
-		s.runFor(30 * time.Second)
-		s.requireRawReplies([]*string{
-			s.submitAttempt("late", 2, startedAt, "PERSIST lock"), s.submitAttempt("absent", 2, startedAt, "INCR {lock}:count"),
-		}, protocol.ReplyLateRenewal, "*1\r\n:1\r\n")
-	}},
+	{"record-is-removed-during-resent-renewal", 3, 1, useScheduledWrites, func(s *simulation) { s.runRenewalAfterRecordRemoval(func() {}) }},
+	{"record-is-removed-before-restart-of-voters", 3, 1, useScheduledWrites, func(s *simulation) { s.runRenewalAfterRecordRemoval(s.restartVotersWithStoredState) }},
 	{"new-leader-waits-for-resent-renewal", 3, 2, useDistantOrigin, func(s *simulation) {
 		s.runUntilRenewalTime()
 		renewal := s.startTemplate(4, "PERSIST key")
@@ -258,6 +248,21 @@ func (s *simulation) runOvertakenRenewal(laterWrite string) {
 	s.runUntil(func() bool { return isLeader(s.getNode(2)) || isLeader(s.getNode(3)) })
 	s.healLinks()
 	s.requireRawReplies([]*string{later, renewal}, "+OK\r\n", protocol.ReplyLateRenewal)
+}
+
+// runRenewalAfterRecordRemoval resends a renewal whose session has lost its deduplication record since the start of the call.
+func (s *simulation) runRenewalAfterRecordRemoval(injectFault func()) {
+	for _, sessionID := range []string{"late", "absent"} {
+		s.submitAttempt(sessionID, 1, s.getNode(4).process.ReadFast().Elapsed, "DEL lock")
+	}
+	s.runFor(55 * time.Second)
+	s.runUntilLockMargin(3 * time.Second)
+	startedAt := s.getNode(4).process.ReadFast().Elapsed
+	s.runFor(30 * time.Second)
+	injectFault()
+	s.requireRawReplies([]*string{
+		s.submitAttempt("late", 2, startedAt, "PERSIST lock"), s.submitAttempt("absent", 2, startedAt, "INCR {lock}:count"),
+	}, protocol.ReplyLateRenewal, "*1\r\n:1\r\n")
 }
 
 // submitAttempt gives node 4 an attempt of a call that started at startedAt.

@@ -12,7 +12,6 @@ import (
 	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 // A renewal assumes that its origin runs and reaches the voters. Otherwise its key may be sealed first, and the reply
@@ -138,6 +137,5 @@ func TestLateRenewalIsRefusedAfterItsKeyIsCreatedAgain(t *testing.T) {
 		reply = s.submitAttempt("late", 1, startedAt, "PEXPIRE lock 60000")
 		s.runFor(answerTimeout)
 	})
-	require.Contains(t, []string{protocol.ReplyLateRenewal, "*1\r\n:1\r\n"}, *reply)
-	assert.Equal(knownissue.ExpectFailure(t, "late-renewal-finds-recreated-key"), protocol.ReplyLateRenewal, *reply)
+	assert.Equal(t, protocol.ReplyLateRenewal, *reply)
 }

@@ -30,7 +30,7 @@ func getScenarioSettings(voterCount, holderCount int) settings {
 
 func TestScenarios(t *testing.T) {
 	for _, next := range slices.Concat(luaScenarios, clockScenarios, clockPauseScenarios, clockBoundScenarios, forwardedReadScenarios, pausedWriteScenarios, preemptionScenarios, leaseScenarios, coverScenarios, postponementScenarios, coldKeyScenarios, hotGridScenarios, recoveryScenarios, restoreScenarios, voterChangeScenarios,
-		disasterScenarios, leasePeriodScenarios, epochScenarios, operatorScenarios, snapshotScenarios, availabilityScenarios, writeOrderScenarios, untouchedNodeScenarios, neighborScenarios, slowNodeScenarios, exclusionScenarios, expiryScenarios, renewalScenarios, admissionScenarios, copyScenarios, logQuorumScenarios,
+		disasterScenarios, leasePeriodScenarios, epochScenarios, operatorScenarios, snapshotScenarios, availabilityScenarios, writeOrderScenarios, untouchedNodeScenarios, neighborScenarios, slowNodeScenarios, exclusionScenarios, expiryScenarios, renewalScenarios, recreatedKeyScenarios, admissionScenarios, copyScenarios, logQuorumScenarios,
 		partitionScenarios, standbyScenarios, leaderSiteScenarios, jointVoterScenarios, userConfirmationScenarios, laterVoterScenarios, relayScenarios, keyspaceScenarios, keyspaceConfirmationScenarios, keyspaceFounderScenarios, keyspacePauseScenarios, compressionScenarios, deduplicationScenarios, fullDiskScenarios) {
 		t.Run(next.name, func(t *testing.T) {
 			chosen := getScenarioSettings(next.voterCount, next.holderCount)
