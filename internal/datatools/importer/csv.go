@@ -108,6 +108,10 @@ func (r *csvReader) appendRow(items []item) ([]item, error) {
 	if paddedValue != "" {
 		return items, fmt.Errorf("line %d: the white space around the value %.64q is either padding or data; pass --padding trim or --padding keep", next.line, paddedValue)
 	}
+	// RFC 4180 allows such a row, and spreadsheets write it, so it cannot be rejected.
+	if last := r.lines.getLastLine(); next.err == nil && last.ending == "" && !strings.HasSuffix(last.content, `"`) {
+		r.ReportWarning(fmt.Sprintf("line %d has no line ending; if the file is truncated, the last field of that row is incomplete", next.line))
+	}
 	r.hasRow = true
 	return append(items, next), nil
 }

@@ -166,7 +166,7 @@ func TestEachFileHasItsOwnFormat(t *testing.T) {
 	require.Equal(t, Counts{Total: 4, Loaded: 2, Skipped: 1, Rejected: 1}, counts)
 	require.Equal(t, sampleValues, target.getValues())
 	require.Equal(t, []string{`"file2": line 4: key is empty`}, target.rejections)
-	requirePrefixes(t, target.warnings, `"file0": the text above`, `"file1": the input is empty`, `"file2": the text above`)
+	requirePrefixes(t, target.warnings, `"file0": the text above`, `"file0": line 3 has no line ending`, `"file1": the input is empty`, `"file2": the text above`)
 
 	target = testTarget{}
 	_, err = target.importFiles(t, strings.NewReader("key,value\na,1\n"), strings.NewReader("key,value\nb,2 \n"))
@@ -191,6 +191,17 @@ func TestCheckpointCoversSeveralFiles(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 1500, target.writeCount)
 	require.Len(t, target.records, 3000)
+}
+
+// "b,2" is both a complete last row and the start of "b,200".
+func TestRowThatMayBeTruncatedCausesWarning(t *testing.T) {
+	for lastRow, expectedWarnings := range map[string][]string{
+		"b,2": {"line 3 has no line ending"}, "b,2\n": nil, "b,2\r": nil, "b,2\x1a": nil, `b,"2"`: nil,
+	} {
+		var target testTarget
+		target.requireImport(t, "key,value\na,1\n"+lastRow, Counts{Total: 2, Loaded: 2})
+		requirePrefixes(t, target.warnings, expectedWarnings...)
+	}
 }
 
 func TestEndOfFileMarkIsNoData(t *testing.T) {

@@ -81,6 +81,9 @@ func (r *lineReader) Read(buffer []byte) (int, error) {
 // getLine takes a line number of the csv.Reader.
 func (r *lineReader) getLine(number int) textLine { return r.lines[number-1-r.releasedCount] }
 
+// getLastLine requires that the csv.Reader has returned a record since releaseLines.
+func (r *lineReader) getLastLine() textLine { return r.lines[len(r.lines)-1] }
+
 func (r *lineReader) releaseLines() {
 	r.releasedCount, r.lines, r.size = r.releasedCount+len(r.lines), r.lines[:0], 0
 }
