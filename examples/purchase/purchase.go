@@ -27,7 +27,8 @@ func formatKey(card, name string) string { return "{card:" + card + "}:" + name 
 type purchase struct {
 	id, card, token string
 	amount          uint32
-	time            time.Time
+	// time selects the day whose limit applies, and must come from a trusted clock: the script checks only its month.
+	time time.Time
 }
 
 // getTotalsKey returns the hash with the total of the purchase's UTC month, and of each of its days.
