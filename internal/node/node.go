@@ -102,6 +102,8 @@ type server struct {
 
 	// announcedClusterID is the cluster that was about to be created while this process ran, or zero.
 	announcedClusterID atomic.Uint64
+	// mayHaveMissedSlotMap is set by checkConfigurationChange.
+	mayHaveMissedSlotMap atomic.Bool
 
 	memoryRequirement atomic.Pointer[cachedMemoryRequirement]
 }
@@ -176,6 +178,7 @@ func (s *server) SaveCluster(cluster *topology.Cluster) {
 		return // It can start no engine. The peers report its removal.
 	}
 	s.logger.Info("adopted a configuration", "version", cluster.Version)
+	s.checkConfigurationChange(cluster)
 	cluster = cluster.RaiseClusterVersion(s.GetCluster().ClusterVersion)
 	s.notifyShards(func(engine *replica.Engine) { engine.SetCluster(cluster) })
 	if !hasNewKeyspace {

@@ -86,6 +86,16 @@ func (h *slotMapHistory) checkInheritance() {
 	}
 }
 
+// checkConfigurationChange precedes the adoption of next. Equal holders at a later time do not show that they never differed: a change
+// can be reversed, also within the versions that a paused node skips.
+func (s *server) checkConfigurationChange(next *topology.Cluster) {
+	current := s.GetCluster()
+	if next.Version != current.Version+1 && next.Version != current.Version ||
+		!slices.EqualFunc(listHolders(current, s.self.Site), listHolders(next, s.self.Site), slices.Equal) {
+		s.mayHaveMissedSlotMap.Store(true)
+	}
+}
+
 // isComplete is false once a change of the site's holders has begun, because another node can advertise the
 // result before this one has it.
 func (h *slotMapHistory) isComplete() bool {
@@ -95,7 +105,7 @@ func (h *slotMapHistory) isComplete() bool {
 	} else if !h.isInheritanceValid.Load() {
 		return false
 	}
-	return slices.EqualFunc(listHolders(s.GetCluster(), s.self.Site), initialHolders, slices.Equal)
+	return !s.mayHaveMissedSlotMap.Load() && slices.EqualFunc(listHolders(s.GetCluster(), s.self.Site), initialHolders, slices.Equal)
 }
 
 func listHolders(cluster *topology.Cluster, site string) (holders [][]topology.NodeID) {

@@ -22,12 +22,24 @@ func TestSlotMapHistoryIsCompleteOnlyAfterAnUnbrokenChainOfStops(t *testing.T) {
 	}
 	startProcess := func(s *server) *slotMapHistory {
 		s.announcedClusterID.Store(0)
+		s.mayHaveMissedSlotMap.Store(false)
 		s.processID += "+"
 		history, err := s.takeSlotMapHistory()
 		require.NoError(t, err)
 		require.False(t, history.isComplete(), "the configuration is not confirmed")
 		history.checkInheritance()
 		return history
+	}
+	// runWithChanges runs a process that adopts each of clusters, with a version that is higher by versionStep.
+	runWithChanges := func(s *server, versionStep uint64, clusters ...*topology.Cluster) {
+		history := startProcess(s)
+		for _, cluster := range clusters {
+			next := *cluster
+			next.Version = s.GetCluster().Version + versionStep
+			s.checkConfigurationChange(&next)
+			s.cluster.Store(&next)
+		}
+		history.saveRecord([]int{1, 3})
 	}
 	for name, c := range map[string]struct {
 		changeNode func(s *server)
@@ -41,6 +53,11 @@ func TestSlotMapHistoryIsCompleteOnlyAfterAnUnbrokenChainOfStops(t *testing.T) {
 		"declared restore": {func(s *server) { s.options.IsRestored = true }, false},
 		"other holders":    {func(s *server) { s.cluster.Store(newCluster(topology.ClusterVersion10, self, neighbor)) }, false},
 		"missed change":    {func(s *server) { s.GetCluster().Version++ }, false},
+		"reversed change": {func(s *server) {
+			runWithChanges(s, 1, newCluster(topology.ClusterVersion10, self, neighbor), s.GetCluster())
+		}, false},
+		"skipped version":  {func(s *server) { runWithChanges(s, 2, s.GetCluster()) }, false},
+		"unrelated change": {func(s *server) { runWithChanges(s, 1, s.GetCluster()) }, true},
 		"earlier cluster version": {func(s *server) {
 			s.GetCluster().ClusterVersion = topology.ClusterVersion9
 			startProcess(s).saveRecord([]int{1, 3})
