@@ -9,12 +9,6 @@
 | Argued only | Designs were rejected without being built |
 | No attempt | Nothing was built for what remains |
 
-## Renewals
-
-| Issue and journal file | Expected failure | State | Note |
-|---|---|---|---|
-| [`late-renewal-finds-recreated-key`](bugs/late-renewal-finds-recreated-key.md) | `TestLateRenewalIsRefusedAfterItsKeyIsCreatedAgain` | Argued only | Partly fixed |
-
 ## Outages
 
 | Issue and journal file | Expected failure | State | Note |
@@ -39,5 +33,5 @@
 | [`proxy-discards-large-replies`](bugs/proxy-discards-large-replies.md) | `TestLargeReadsBetweenWritesOfTheirSlotSucceed` | Attempt failed | Partly fixed |
 | [`proxy-large-reads-exceed-answer-timeout`](bugs/concurrent-large-reads-time-out.md) | `TestReadsBehindASlowTransferOfLargeRepliesWaitForIt` | Argued only | Replies keep their order, so the alternative is the refusal that this wait replaced |
 | [`copy-of-running-voter-fails`](bugs/copy-of-running-voter-fails.md) | `TestCopySucceedsDuringStampRenewal` | Attempt failed | Three forms, in a prototype outside the product |
-| `expiring-write-delays-freeze-reads` | `TestWriteOfAnExpiringKeyDoesNotDelayReadsOfAFreeze` | No attempt |  |
+| `expiring-write-delays-freeze-reads` | `TestWriteOfAnExpiringKeyDoesNotDelayReadsOfAFreeze` | Attempt failed | Sealing an unsampled second only a lead ahead gave 0.505 s, which still misses 0.45 s, and needs a seal in each half lead |
 | [`slow-message-delays-lease-packets`](message-cost.md) | `TestPrioritySocketReceivesDuringSlowHandlerOfSmallBatch` | No attempt | The price of one reader for all sockets |

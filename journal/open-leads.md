@@ -11,8 +11,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 
 ## Possible losses and wrong answers
 
-- A paused node that misses both a change of its site's holders and its reversal may list too few keys in a cluster client's scan (by reading).
-- An import loads a CSV row that the end of the file has truncated, if it still has all its columns. examples/purchase still takes the day from the terminal.
+- By reading, a cluster client's scan that starts at a resumed node, before that has learned of a change of its site's holders, [may list too few keys](bugs/scan-misses-reversed-change.md).
 - Jedis and Lettuce are untested, as are libraries with TLS under faults.
 - Metadata that the hint bug of 15a9483 damaged decoded by chance in 11 of 12.9 million tries, before one further check.
 - By reading, a restart resets the age of tombstones. That only delays their removal, and the retention of a minute still applies above a quarter of the keys.
