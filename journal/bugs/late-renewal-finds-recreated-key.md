@@ -27,8 +27,8 @@ Four more renewed keys that were written meanwhile, but had not expired. One run
 
 - A call whose earlier attempt takes effect after such a refusal ends as uncertain, where a further resend might have got its reply.
 - A write that meets no expired record stores, sends and allocates nothing more. An entry that overwrites one has about 14 more bytes.
-- Each voter, not only the leader, inserts into a map for each expired key. The map's limit is unchanged.
+- Each voter, not only the leader, inserts into a map for each expired key: 0.21 µs and 106 allocated bytes, in a microbenchmark at the limit for 1 GiB. That limit is unchanged.
 - A range that deletes unsealed keys, as without scheduled visibility, stores its metadata up to four times a second.
-- A leader that lacks expirations now also refuses writes of existing keys that were written during the wait. In exchange, a leader that has them no longer refuses keys that a client has deleted.
+- A leader that lacks expirations now also refuses writes of existing keys that may have been written during the wait. Without a deduplication record to date the wait, as through the proxy, that is any key. In exchange, a leader that has them no longer refuses keys that a client has deleted.
 
 **Limits.** A plain `SET` loads no record, so its entry names no expiration; it would have replaced an unexpired key too. A leader of `ef148fdb` names only the deletions.
