@@ -23,6 +23,8 @@ Four more renewed keys that were written meanwhile, but had not expired. One run
 | One voter is killed | 4 of 8 | 0 | 4 of 4 |
 | All voters are killed and started | 8 of 8 | 0 | 4 of 4 |
 
+Eight plain connections, four of them through the proxy, sent `PEXPIRE` 1.4 s early at a site that was cut off until another client had the lock. All eight replied 1 before, and got `TRYAGAIN` after (one run each).
+
 **Cost.**
 
 - A call whose earlier attempt takes effect after such a refusal ends as uncertain, where a further resend might have got its reply.
