@@ -14,6 +14,8 @@
 | Issue and journal file | Expected failure | State | Note |
 |---|---|---|---|
 | [`partition-beside-starved-voters`](bugs/starved-voter-keeps-leading.md#a-partition-beside-starved-voters) | `TestPartitionBesideStarvedVoters` | Attempt failed |  |
+| [`starved-majority-delays-other-sites`](bugs/starved-majority-delays-other-sites.md) | `TestStarvedMajorityOfVotersDelaysNoOtherSite` | Attempt failed |  |
+| [`voter-returns-as-another-fails`](bugs/voter-returns-as-another-fails.md) | `TestWritesResumeIfVoterReturnsAsAnotherIsCutOff` | No attempt |  |
 | [`write-overload-of-slow-links`](bugs/slow-link-collapse.md) | `TestNewLeaderSendsALargeEntryOnce`, `TestOneSlowLinkSlowsOnlyBulkWrites`, `TestWritesBeyondASlowUplinkAreRefused` | Attempt failed | Partly fixed. Counting the feed's lag halved the uncertain writes |
 | [`forwarded-reads-keep-node-excluded`](bugs/forwarded-reads-keep-node-excluded.md) | `TestExcludedNodeCatchesUpBesideForwardedReads` | Attempt failed | An equal split failed more reads on a link that is too slow |
 | [`node-knows-no-current-peer`](bugs/absent-node-never-rejoins.md) | `TestNodeRejoinsAfterEveryPeerWasReplaced` | Attempt failed |  |
@@ -27,6 +29,7 @@
 | Issue and journal file | Expected failure | State | Note |
 |---|---|---|---|
 | [`overload-delays-urgent-writes`](admission-queue.md#the-latency-of-urgent-writes) | `TestOverloadDelaysNoUrgentWrite`, `TestHotSlotFailsNoUrgentWriteAtALaggingHolder` | Attempt failed |  |
+| [`refusals-lower-goodput`](request-matrix.md#what-stands-in-the-way) | `TestOverloadKeepsGoodput` | Argued only | Early refusals raised one cell from 38 to 93% |
 | [`full-index-refuses-overwrites`](bugs/full-index-refuses-overwrites.md) | `TestFullIndexRefusesNoOverwrite` | Attempt failed |  |
 | [`first-large-scripts-get-uncertain`](bugs/expanding-scripts-overload-voters.md#what-remains) | `TestFirstCallsOfALargeScriptGetNoUncertainReply`, `TestOriginLimitsScriptsThatWriteLargeValues` | Attempt failed | It limited such writes on every network |
 | [`timeout-waits-for-silent-node`](bugs/changes-timeout-ends-late.md) | `TestReadFromSilentNodeEndsAtTimeout` | Attempt failed | Fixed for the start and for `export` |

@@ -58,9 +58,8 @@ These were tried on later builds:
 - With two clusters on four CPUs and no fault, 24% and 52% of the writes were refused (no control). In such runs, 11 episodes had a read of an idle key that took 107 to 632 ms; a paired control had none.
 - On voters of one CPU at 60 to 70% of their capacity, a voter's restart, and a site that moves 400 ms away while the load triples, each got writes refused in two of three runs ([figures](../docs/benchmarks-components.md#slow-sites-and-overload)). The simulator showed both with late timers, and no longer does. On three voters, six restarts at 8,400 writes a second refused none; the restart on world8 was not repeated.
 - The distant site was measured again on four shared CPUs: no refusal at 4,200 writes a second, also before this release's changes to exclusion, and refusals in two of three runs at 5,100. In the first second a voter postponed 6,200 times, each to every holder, and the voters' utilization was 0.5 to 0.85 instead of 0.3 to 0.6. One promise for all ranges might avoid that.
-- The [matrix of requests](request-matrix.md#what-stands-in-the-way) leaves two reproduced leads: refusals for 5 s after a pause of two voters, and uncertain writes of an overloaded Go client on one key.
+- The [matrix of requests](request-matrix.md#what-stands-in-the-way) leaves a reproduced lead: uncertain writes of an overloaded Go client on one key.
 - On fresh seeds, `TestFaultDuringElection` once had a write of 2.1 to 2.3 s in 2 of 400, which were not traced. Seeds 1,001 to 1,400 now pass.
-- If a voter that was cut off for 35 s returns at the moment at which another is cut off, writes at the third resume after 1.7 to 2.2 s, against a bound of 2 (three voters, 200 ms, real packet loss, no TLS; reproduced, also before this release's changes of the dials). The connections must first be opened again.
 - A read at an untouched site took about 190 ms after a voter's crash, three times on real processes. It is not traced; the simulator's slowest in 91 seeds took 146 ms.
 - With three voter sites of two nodes and users, the loss of one site and of a second voter of the membership record stops all keys (reproduced). b1d367f served 14 of 32, but [kept removed users](user-confirmation-quorums.md).
 - Once each: a node vanished without a log line during a recovery test; `user add` ended with "not bootstrapped" during faults; a node was excluded for 2 s just after its packet loss had ended.

@@ -39,3 +39,5 @@ Early refusals first failed 8 to 11 writes of other slots in `TestHotSlotFailsNo
 - **The Go client on one key.** About 9 s into an overload its oldest calls reach their deadline. The worst second then carried 0 to 8,300 writes, and 26,000 to 86,000 of 900,000 calls ended uncertain, in each of eight runs.
   Refusing small writes with too little time left, as the origin does for large ones, gave 26,000 to 66,000 against 47,000 to 86,000, with the same gap. It was not kept, and the cause is not traced.
 - **Urgent writes** are still as slow as the other writes of their range. [The remedies](admission-queue.md#the-latency-of-urgent-writes) change the protocol, and were not tried.
+
+A refusal that reaches the engine does cost one call in the simulator. With a call of 140 µs and 130 µs for each KiB, three times a load that it carries leaves 55 to 71% of that load on one range, in 12 seeds. `TestOverloadKeepsGoodput` expects 80%, as the known issue `refusals-lower-goodput`.
