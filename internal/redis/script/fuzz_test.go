@@ -1,6 +1,7 @@
 package script
 
 import (
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,10 +15,15 @@ func FuzzScript(f *testing.F) {
 			f.Add(source)
 		}
 	}
+	f.Add("return math.random()")
+	shebang := regexp.MustCompile(`^(#!.*\n)?`)
 	f.Fuzz(func(t *testing.T, source string) {
-		reply, result := evaluateSource(source, newTestCall())
+		reply, _ := evaluateSource(source, newTestCall())
 		require.NotContains(t, reply, lua.InternalErrorPrefix)
-		repeatedReply, repeatedResult := evaluateSource(source, newTestCall())
+		// Without a seed, math.random differs in each run.
+		seededSource := shebang.ReplaceAllString(source, "${0}math.randomseed(0);")
+		reply, result := evaluateSource(seededSource, newTestCall())
+		repeatedReply, repeatedResult := evaluateSource(seededSource, newTestCall())
 		require.Equal(t, reply, repeatedReply)
 		require.Equal(t, result, repeatedResult)
 	})
