@@ -94,14 +94,16 @@ func startServer(t *testing.T, executable string, arguments ...string) string {
 
 // startCluster starts the voter site paris, and returns the endpoint of the site london.
 func startCluster(t *testing.T, executable string, layout siteLayout) endpoint {
-	directory := filepath.Join(t.TempDir(), "cluster")
+	directory, runtimeDirectory := filepath.Join(t.TempDir(), "cluster"), ""
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(runtimeDirectory)) }) // dev keeps it, as it keeps --data-dir.
 	startServer(t, executable, "dev", "--topology=testdata/two-sites.json", "--base-port=0", "--data-dir="+directory,
 		fmt.Sprint("--nodes-per-site=", layout.nodeCount), fmt.Sprint("--set=copies_per_site=", layout.copyCount),
 		fmt.Sprint("--ranges=", layout.rangeCount), fmt.Sprint("--tls=", layout.usesTLS))
 	var manifest struct {
 		Nodes []struct {
-			Site    string
-			Address string `json:"client_addr"`
+			Site             string
+			Address          string `json:"client_addr"`
+			RuntimeDirectory string `json:"runtime_dir"`
 		}
 		TLS struct {
 			CAFile        string            `json:"ca_file"`
@@ -109,6 +111,8 @@ func startCluster(t *testing.T, executable string, layout siteLayout) endpoint {
 		}
 	}
 	require.NoError(t, json.Unmarshal(readFile(t, filepath.Join(directory, "cluster.json")), &manifest))
+	require.NotEmpty(t, manifest.Nodes[0].RuntimeDirectory)
+	runtimeDirectory = filepath.Dir(manifest.Nodes[0].RuntimeDirectory)
 	target := endpoint{CAFile: manifest.TLS.CAFile, directory: directory, ReadTimeoutSeconds: 1}
 	for _, node := range manifest.Nodes {
 		if node.Site == "london" {

@@ -31,6 +31,7 @@ func startServer(t *testing.T, name, arguments string) {
 	var output strings.Builder
 	server := exec.CommandContext(t.Context(), name, strings.Fields(arguments)...)
 	server.Dir, server.Stdout, server.Stderr = t.TempDir(), &output, &output
+	server.Env = append(os.Environ(), "TMPDIR="+server.Dir) // SeaweedFS writes its logs there.
 	require.NoError(t, server.Start(), "install valkey-server and seaweedfs, as .ci/run does")
 	t.Cleanup(func() {
 		if _ = server.Wait(); t.Failed() {

@@ -3,10 +3,12 @@ package e2e
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -20,7 +22,11 @@ import (
 // executable is the binary under test, built once.
 var executable string
 
+// maxParallelTestCount bounds the default of -parallel, and so the disk space: each node preallocates 64 MiB.
+const maxParallelTestCount = 8
+
 func TestMain(m *testing.M) {
+	_ = flag.Set("test.parallel", fmt.Sprint(min(runtime.GOMAXPROCS(0), maxParallelTestCount))) // m.Run parses the command line later.
 	directory, err := os.MkdirTemp("", "leasekv-e2e-")
 	if err == nil {
 		executable = filepath.Join(directory, "leasekv")
