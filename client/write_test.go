@@ -51,12 +51,16 @@ func startFakeNode(t *testing.T, options Options, isEarlierRelease bool, getRepl
 	n.client, err = Connect(t.Context(), options)
 	require.NoError(t, err)
 	t.Cleanup(n.client.Close)
-	n.client.writer.Close()
-	n.client.writer = routing.NewWriter(n.client.router, routing.WriterOptions{AttemptLifetime: 200 * time.Millisecond})
+	n.setAttemptLifetime(200 * time.Millisecond)
 	for support := &n.client.recordSupport; !support.isPresent.Load() && !support.isAbsent.Load(); {
 		n.client.refreshRecordSupport(t.Context(), 0)
 	}
 	return n
+}
+
+func (n *fakeNode) setAttemptLifetime(lifetime time.Duration) {
+	n.client.writer.Close()
+	n.client.writer = routing.NewWriter(n.client.router, routing.WriterOptions{AttemptLifetime: lifetime})
 }
 
 func TestLostReplyIsFollowedOnlyByTheSameDeduplicatedAttempt(t *testing.T) {
@@ -319,6 +323,7 @@ func TestPipelineKeepsTheOrderOfAKeyWhileItLearnsOfItsKeyspace(t *testing.T) {
 		return "*1\r\n*6\r\n+persist\r\n:2\r\n*1\r\n+write\r\n:1\r\n:1\r\n:1\r\n"
 	})
 	started.Store(n)
+	n.setAttemptLifetime(time.Minute) // The reply waits for a refresh of the routes.
 	_, err := n.client.RunPipeline(t.Context(), NewSet("eu:k", []byte("1"), 0), NewCommand("PERSIST", "eu:k"))
 	require.NoError(t, err)
 	attempt := <-n.attempts
@@ -335,6 +340,7 @@ func TestLaterBatchOfAPipelineUsesANewKeyspace(t *testing.T) {
 		return "+OK\r\n"
 	})
 	started.Store(n)
+	n.setAttemptLifetime(time.Minute) // The reply waits for a refresh of the routes.
 	_, err := n.client.RunPipeline(t.Context(), NewSet("{k}", make([]byte, maxBatchSize), 0), NewSet("eu:{k}", nil, 0), NewSet("{k}", nil, 0))
 	require.NoError(t, err)
 	<-n.attempts

@@ -18,6 +18,18 @@ Every assertion is unchanged. Virtual time would be better, but the proxy's even
 A repetition can hide an intermittent bug on a starved machine: one that showed in half of the attempts failed 13 of 24 runs on idle CPUs, but 3 of 24 beside 30 busy loops.
 The recovery tests had come to accept any error before `CLUSTERDOWN`, and now accept only `TRYAGAIN` and `UNCERTAIN`.
 
+## Further tests
+
+Whole packages were then run with repeated pauses of 0.3 to 1.5 s, and of 2 to 5.5 s. No failure showed a wrong answer.
+
+| Tests | Cause | Fix |
+|---|---|---|
+| `TestLaterBatchOfAPipelineUsesANewKeyspace` | Its fake node replies after a refresh of the routes, up to 0.5 s into a timeout of 1.2 s | Attempts last a minute |
+| `TestBulkWritesOfRepeatedKeyAllGetOutOfMemory`, `TestShareTakesOverSilentProcess`, `TestOnlyRoutedRunHidesARefusingNode`, `TestCutIsNotTakenForBlockedUDP`, `TestShortCutDelaysOnlyMessagesSentDuringIt`, `TestMemoryOfAnIdleConnectionIsBounded`, `TestBulkModeRunsRepeatedKeysInOrderDespiteRefusals` | A real timeout ended | `stalltest.Run` |
+| `TestPipelineEqualsSequentialExecution` | The fixture of `resp` had the default timeout of 3.9 s | Its default is a minute |
+
+A stall beyond the product's timeout of 4 s still fails a test that has a request in progress with the default timeouts, such as those of `client` on a real cluster.
+
 ## A bug that the last test revealed
 
 Both ends of a peer connection have the same handshake timeout. If the acceptor's ended first, the dialler saw `EOF`, and tried again with full segments, so an MTU black hole delayed the connection by up to 12 s more.

@@ -11,10 +11,11 @@ import (
 
 	"github.com/leasekv/leasekv/internal/admin/status"
 	"github.com/leasekv/leasekv/internal/redis/routing/routingtest"
+	"github.com/leasekv/leasekv/internal/testing/stalltest"
 )
 
 // startRoutedCluster returns a loaded site with two copies.
-func startRoutedCluster(t *testing.T) (*fakeCluster, Options) {
+func startRoutedCluster(t testing.TB) (*fakeCluster, Options) {
 	cluster := startFakeCluster(t, 0, 0)
 	nodes := routingtest.StartCluster(t, func(request routingtest.Request) string {
 		if request.Arguments[0] == "CLUSTER" {
@@ -31,22 +32,24 @@ func startRoutedCluster(t *testing.T) (*fakeCluster, Options) {
 
 func TestOnlyRoutedRunHidesARefusingNode(t *testing.T) {
 	t.Parallel()
-	cluster, options := startRoutedCluster(t)
-	cluster.setIntercept(func(nodeName string, arguments []string) string {
-		if nodeName == "a-0" && arguments[0] == "MGET" {
-			return "-CLUSTERDOWN\r\n"
-		}
-		return ""
+	stalltest.Run(t, func(t testing.TB) {
+		cluster, options := startRoutedCluster(t)
+		cluster.setIntercept(func(nodeName string, arguments []string) string {
+			if nodeName == "a-0" && arguments[0] == "MGET" {
+				return "-CLUSTERDOWN\r\n"
+			}
+			return ""
+		})
+		report, err := Run(t.Context(), options)
+		require.NoError(t, err)
+		require.Zero(t, report.Total.Checks.FailureCount+report.Total.Control.FailureCount)
+		require.InEpsilon(t, 400, report.Total.Checks.Count, 0.25)
+		require.InEpsilon(t, 200, report.Total.Control.Count, 0.25)
+		options.IsRouted = false
+		report, err = Run(t.Context(), options)
+		require.Error(t, err)
+		require.Equal(t, []string{"a"}, report.SitesOverLimit)
 	})
-	report, err := Run(t.Context(), options)
-	require.NoError(t, err)
-	require.Zero(t, report.Total.Checks.FailureCount+report.Total.Control.FailureCount)
-	require.InEpsilon(t, 400, report.Total.Checks.Count, 0.25)
-	require.InEpsilon(t, 200, report.Total.Control.Count, 0.25)
-	options.IsRouted = false
-	report, err = Run(t.Context(), options)
-	require.Error(t, err)
-	require.Equal(t, []string{"a"}, report.SitesOverLimit)
 }
 
 func TestRoutedRunResendsIncrementsUnderOnce(t *testing.T) {

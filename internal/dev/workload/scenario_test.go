@@ -12,6 +12,7 @@ import (
 	"github.com/leasekv/leasekv/internal/admin/status"
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/testing/stalltest"
 )
 
 func TestRunUsesTLSAndPassword(t *testing.T) {
@@ -109,27 +110,29 @@ func TestFaultIsReportedApart(t *testing.T) {
 
 func TestShareTakesOverSilentProcess(t *testing.T) {
 	t.Parallel()
-	cluster := startFakeCluster(t, 1, 2)
-	options := cluster.newOptions()
-	options.Duration = 2 * unresponsiveTimeout
-	if err := Load(t.Context(), options); err != nil {
-		t.Fatal(err)
-	}
-	silentProcess, err := net.ListenPacket("udp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer silentProcess.Close()
-	nodes := options.Sites[0].Nodes
-	nodes[0].HeartbeatAddress, nodes[1].HeartbeatAddress = silentProcess.LocalAddr().String(), "127.0.0.1:0"
-	options.Share = &Share{NodeName: nodes[1].Name}
-	report, err := Merge(measureSharesSoon(t, []Options{options}), 0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if count := report.Total.Checks.Count; report.Err() != nil || count < 900 || count > 1100 || report.TakenOverCount == 0 {
-		t.Fatalf("expected the 1,000 checks of both shares:\n%s", report.FormatSummary())
-	}
+	stalltest.Run(t, func(t testing.TB) {
+		cluster := startFakeCluster(t, 1, 2)
+		options := cluster.newOptions()
+		options.Duration = 2 * unresponsiveTimeout
+		if err := Load(t.Context(), options); err != nil {
+			t.Fatal(err)
+		}
+		silentProcess, err := net.ListenPacket("udp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer silentProcess.Close()
+		nodes := options.Sites[0].Nodes
+		nodes[0].HeartbeatAddress, nodes[1].HeartbeatAddress = silentProcess.LocalAddr().String(), "127.0.0.1:0"
+		options.Share = &Share{NodeName: nodes[1].Name}
+		report, err := Merge(measureSharesSoon(t, []Options{options}), 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if count := report.Total.Checks.Count; report.Err() != nil || count < 900 || count > 1100 || report.TakenOverCount == 0 {
+			t.Fatalf("expected the 1,000 checks of both shares:\n%s", report.FormatSummary())
+		}
+	})
 }
 
 func TestStandbyRequestsEndAtHeartbeat(t *testing.T) {

@@ -217,7 +217,7 @@ func measureShares(t *testing.T, cluster *fakeCluster, options Options) []*Resul
 	return measureSharesSoon(t, shares)
 }
 
-func measureSharesSoon(t *testing.T, shares []Options) []*Result {
+func measureSharesSoon(t testing.TB, shares []Options) []*Result {
 	for delay := 250 * time.Millisecond; ; delay *= 2 {
 		results, err := measureSharesAt(t, shares, time.Now().Add(delay))
 		if err == nil {
@@ -229,7 +229,7 @@ func measureSharesSoon(t *testing.T, shares []Options) []*Result {
 	}
 }
 
-func measureSharesAt(t *testing.T, shares []Options, startAt time.Time) ([]*Result, error) {
+func measureSharesAt(t testing.TB, shares []Options, startAt time.Time) ([]*Result, error) {
 	results, directory := make([]*Result, len(shares)), t.TempDir()
 	var group errgroup.Group
 	for index, options := range shares {

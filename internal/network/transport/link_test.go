@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/dev/wan"
+	"github.com/leasekv/leasekv/internal/testing/stalltest"
 )
 
 func TestFullQueueDropsNewMessages(t *testing.T) {
@@ -54,21 +55,23 @@ func TestBlockedChannelDoesNotDelayAnother(t *testing.T) {
 
 func TestShortCutDelaysOnlyMessagesSentDuringIt(t *testing.T) {
 	t.Parallel()
-	emulator := newTestEmulator(t, "a", 60)
-	sender, receiver := testMode{}.newPair(t, emulator)
-	receiver.Start(receiver.recordMessage)
-	start := time.Now()
-	sender.Send(2, LeaseChannel, buildPayload(1, 1))
-	receiver.requireSequences(t, 1)
-	require.GreaterOrEqual(t, time.Since(start), 30*time.Millisecond)
-	sender.Send(2, LeaseChannel, buildPayload(2, 1))
-	require.NoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Link{{From: "a", To: "b"}}}))
-	sender.Send(2, LeaseChannel, buildPayload(3, 1))
-	time.Sleep(100 * time.Millisecond)
-	receiver.requireSequences(t, 1, 2)
-	require.NoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Link{{From: "b", To: "a"}}}))
-	sender.Send(2, LeaseChannel, buildPayload(4, 1))
-	receiver.requireSequences(t, 1, 2, 3, 4)
+	stalltest.Run(t, func(t testing.TB) {
+		emulator := newTestEmulator(t, "a", 60)
+		sender, receiver := testMode{}.newPair(t, emulator)
+		receiver.Start(receiver.recordMessage)
+		start := time.Now()
+		sender.Send(2, LeaseChannel, buildPayload(1, 1))
+		receiver.requireSequences(t, 1)
+		require.GreaterOrEqual(t, time.Since(start), 30*time.Millisecond)
+		sender.Send(2, LeaseChannel, buildPayload(2, 1))
+		require.NoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Link{{From: "a", To: "b"}}}))
+		sender.Send(2, LeaseChannel, buildPayload(3, 1))
+		time.Sleep(100 * time.Millisecond)
+		receiver.requireSequences(t, 1, 2)
+		require.NoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Link{{From: "b", To: "a"}}}))
+		sender.Send(2, LeaseChannel, buildPayload(4, 1))
+		receiver.requireSequences(t, 1, 2, 3, 4)
+	})
 }
 
 func BenchmarkSend(b *testing.B) {

@@ -149,20 +149,22 @@ func TestBlockedTCPFailsTheWholePeer(t *testing.T) {
 
 func TestCutIsNotTakenForBlockedUDP(t *testing.T) {
 	t.Parallel()
-	for _, cut := range []wan.Link{{From: "a", To: "b"}, {From: "b", To: "a"}} {
-		mode, emulators := testMode{datagramChannels: allChannels}, []*wan.Emulator{newTestEmulator(t, "a", 4), newTestEmulator(t, "b", 4)}
-		sender, receiver := mode.newNode(t, 1, emulators[0]), mode.newNode(t, 2, emulators[1])
-		sender.timeouts.fallback = 500 * time.Millisecond
-		linkNodes(sender, receiver)
-		receiver.Start(receiver.recordMessage)
-		sent := sendUntilDatagrams(t, sender)
-		for _, emulator := range emulators {
-			require.NoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Link{cut}}))
+	stalltest.Run(t, func(t testing.TB) {
+		for _, cut := range []wan.Link{{From: "a", To: "b"}, {From: "b", To: "a"}} {
+			mode, emulators := testMode{datagramChannels: allChannels}, []*wan.Emulator{newTestEmulator(t, "a", 4), newTestEmulator(t, "b", 4)}
+			sender, receiver := mode.newNode(t, 1, emulators[0]), mode.newNode(t, 2, emulators[1])
+			sender.timeouts.fallback = 500 * time.Millisecond
+			linkNodes(sender, receiver)
+			receiver.Start(receiver.recordMessage)
+			sent := sendUntilDatagrams(t, sender)
+			for _, emulator := range emulators {
+				require.NoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Link{cut}}))
+			}
+			sender.sendNext(&sent, 2000)
+			waitUntil(t, "the sender has probed for a second", func() bool { return sender.GetStatistics().Datagrams.RetransmittedCount > 20 })
+			require.EqualValues(t, 1, sender.GetStatistics().SwitchCount)
 		}
-		sender.sendNext(&sent, 2000)
-		waitUntil(t, "the sender has probed for a second", func() bool { return sender.GetStatistics().Datagrams.RetransmittedCount > 20 })
-		require.EqualValues(t, 1, sender.GetStatistics().SwitchCount)
-	}
+	})
 }
 
 func TestForgottenSessionIsReplaced(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/testing/stalltest"
 )
 
 func measureLiveMemory() int64 {
@@ -37,28 +38,30 @@ func TestMemoryOfAnIdleConnectionIsBounded(t *testing.T) {
 		"incomplete command": {[]string{largeWrite}, "*2\r\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startProxy(t, withoutHedging)
-			c.serveCommands(func(string) []byte { return encodeLines("+" + strings.Repeat("v", 100)) })
-			var clients []*testClient
-			for range connectionCount {
-				client := c.connectClient()
-				_, err := client.connection.Write(append(protocol.EncodePipeline(input.commands...), input.incompleteCommand...))
-				require.NoError(t, err)
-				for range input.commands {
-					client.expectReplies("+v")
+			stalltest.Run(t, func(t testing.TB) { // After a stall of seconds, a write may count as abandoned.
+				c := startProxy(t, withoutHedging)
+				c.serveCommands(func(string) []byte { return encodeLines("+" + strings.Repeat("v", 100)) })
+				var clients []*testClient
+				for range connectionCount {
+					client := c.connectClient()
+					_, err := client.connection.Write(append(protocol.EncodePipeline(input.commands...), input.incompleteCommand...))
+					require.NoError(t, err)
+					for range input.commands {
+						client.expectReplies("+v")
+					}
+					client.reader, clients = nil, append(clients, client)
 				}
-				client.reader, clients = nil, append(clients, client)
-			}
-			openSize := measureLiveMemory()
-			for _, client := range clients {
-				require.NoError(t, client.connection.Close())
-			}
-			require.Eventually(t, func() bool { return c.proxy.sessionCount.Load() == 0 }, testTimeout, time.Millisecond)
-			idleSize := (openSize - measureLiveMemory()) / connectionCount
-			if input.incompleteCommand != "" {
-				idleSize -= readBufferSize
-			}
-			require.Less(t, idleSize, int64(maxIdleSize))
+				openSize := measureLiveMemory()
+				for _, client := range clients {
+					require.NoError(t, client.connection.Close())
+				}
+				require.Eventually(t, func() bool { return c.proxy.sessionCount.Load() == 0 }, testTimeout, time.Millisecond)
+				idleSize := (openSize - measureLiveMemory()) / connectionCount
+				if input.incompleteCommand != "" {
+					idleSize -= readBufferSize
+				}
+				require.Less(t, idleSize, int64(maxIdleSize))
+			})
 		})
 	}
 }

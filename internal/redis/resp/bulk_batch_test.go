@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/testing/stalltest"
 )
 
 // requireKeyCounts completes the next submissions, which must have those numbers of keys.
@@ -89,28 +90,30 @@ func TestRejectedTransactionKeepsOrderOfRepeatedKey(t *testing.T) {
 
 func TestBulkWritesOfRepeatedKeyAllGetOutOfMemory(t *testing.T) {
 	t.Parallel()
-	// One round trip for each command exceeds the bulk timeout, on a machine of any speed.
-	const answerTimeout, roundTrip, commandCount = 200 * time.Millisecond, 50 * time.Millisecond, 100
-	site := startSite(t, Options{AnswerTimeout: answerTimeout})
-	client := site.dialInBulkMode(t)
-	site.holdRequests()
-	var rejecter sync.WaitGroup
-	t.Cleanup(rejecter.Wait)
-	rejecter.Go(func() {
-		for ; t.Context().Err() == nil; time.Sleep(roundTrip) {
-			var held []submission
-			site.update(func() { held, site.held = site.held, nil })
-			for _, write := range held {
-				write.done([]byte("-OOM test\r\n"), false)
+	stalltest.Run(t, func(t testing.TB) {
+		// One round trip for each command exceeds the bulk timeout, on a machine of any speed.
+		const answerTimeout, roundTrip, commandCount = 200 * time.Millisecond, 50 * time.Millisecond, 100
+		site := startSite(t, Options{AnswerTimeout: answerTimeout})
+		client := site.dialInBulkMode(t)
+		site.holdRequests()
+		var rejecter sync.WaitGroup
+		t.Cleanup(rejecter.Wait)
+		rejecter.Go(func() {
+			for ; t.Context().Err() == nil; time.Sleep(roundTrip) {
+				var held []submission
+				site.update(func() { held, site.held = site.held, nil })
+				for _, write := range held {
+					write.done([]byte("-OOM test\r\n"), false)
+				}
 			}
+		})
+		client.sendCommands(slices.Repeat([]string{"INCR a"}, commandCount)...)
+		replyCounts := map[string]int{}
+		for range commandCount {
+			replyCounts[client.readReply()]++
 		}
+		assert.Equal(t, map[string]int{"-OOM test": commandCount}, replyCounts)
 	})
-	client.sendCommands(slices.Repeat([]string{"INCR a"}, commandCount)...)
-	replyCounts := map[string]int{}
-	for range commandCount {
-		replyCounts[client.readReply()]++
-	}
-	assert.Equal(t, map[string]int{"-OOM test": commandCount}, replyCounts)
 }
 
 func TestBatchIsSubmittedBeforeBackpressure(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/testing/stalltest"
 )
 
 func (b *fakeBackend) answerHeldRequests(answer func(submission)) {
@@ -23,7 +24,7 @@ func (b *fakeBackend) answerHeldRequests(answer func(submission)) {
 	}
 }
 
-func (s *testSite) dialInBulkMode(t *testing.T) *testClient {
+func (s *testSite) dialInBulkMode(t testing.TB) *testClient {
 	client := s.dialServer(t, 0)
 	client.runScript("CLIENT PRIORITY => +NORMAL\nCLIENT PRIORITY LOW => +OK\nCLIENT PRIORITY => +LOW")
 	return client
@@ -53,36 +54,38 @@ func TestBulkModeRunsRepeatedKeysInOrderDespiteRefusals(t *testing.T) {
 		seed, refusesSuccessors := testIndex/2, testIndex%2 == 0
 		t.Run(fmt.Sprint(seed, refusesSuccessors), func(t *testing.T) {
 			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 0))
-			reference := startSite(t, Options{}).dialServer(t, 0)
-			var commands, expectedReplies []string
-			for index := range 1000 {
-				text := fmt.Sprintf(formats[random.IntN(len(formats))], random.IntN(5))
-				if random.IntN(100) == 0 {
-					text = fmt.Sprintf("ONCE {a}id%d 60 INCR {a}0", index)
+			stalltest.Run(t, func(t testing.TB) { // After a stall of seconds, a write may count as abandoned.
+				random := rand.New(rand.NewPCG(seed, 0))
+				reference := startSite(t, Options{}).dialServer(t, 0)
+				var commands, expectedReplies []string
+				for index := range 1000 {
+					text := fmt.Sprintf(formats[random.IntN(len(formats))], random.IntN(5))
+					if random.IntN(100) == 0 {
+						text = fmt.Sprintf("ONCE {a}id%d 60 INCR {a}0", index)
+					}
+					commands, expectedReplies = append(commands, text), append(expectedReplies, reference.runCommand("%s", text))
 				}
-				commands, expectedReplies = append(commands, text), append(expectedReplies, reference.runCommand("%s", text))
-			}
-			site := startSite(t, Options{AnswerTimeout: testTimeout, MaxPipelineDepth: 200})
-			if site.holdRequests(); !refusesSuccessors {
-				site.laterCluster.Store(site.cluster.WithClusterVersion(topology.ClusterVersion9))
-			}
-			go func() {
-				isRefused := map[uint64]bool{} // By sequence.
-				for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
-					site.answerHeldRequests(func(s submission) {
-						if id := s.request.Position.ID; !s.request.IsReadOnly && (isRefused[id] || random.IntN(3) == 0) {
-							isRefused[id] = refusesSuccessors
-							s.done(command.EncodeTryAgain("overloaded"), false)
-						} else {
-							site.completeRequests(s)
-						}
-					})
+				site := startSite(t, Options{AnswerTimeout: testTimeout, MaxPipelineDepth: 200})
+				if site.holdRequests(); !refusesSuccessors {
+					site.laterCluster.Store(site.cluster.WithClusterVersion(topology.ClusterVersion9))
 				}
-			}()
-			client := site.dialInBulkMode(t)
-			client.sendCommands(commands...)
-			client.expectReplies(expectedReplies...)
+				go func() {
+					isRefused := map[uint64]bool{} // By sequence.
+					for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
+						site.answerHeldRequests(func(s submission) {
+							if id := s.request.Position.ID; !s.request.IsReadOnly && (isRefused[id] || random.IntN(3) == 0) {
+								isRefused[id] = refusesSuccessors
+								s.done(command.EncodeTryAgain("overloaded"), false)
+							} else {
+								site.completeRequests(s)
+							}
+						})
+					}
+				}()
+				client := site.dialInBulkMode(t)
+				client.sendCommands(commands...)
+				client.expectReplies(expectedReplies...)
+			})
 		})
 	}
 }

@@ -248,6 +248,7 @@ func startTLSSite(t testing.TB, options Options) *testSite {
 func startSite(t testing.TB, options Options) *testSite {
 	site := &testSite{fakeBackend: &fakeBackend{records: map[string]storage.Record{}, diskReads: make(chan struct{})}}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.AnswerTimeout = cmp.Or(options.AnswerTimeout, testTimeout)
 	if options.HasSeenAllSlotMaps == nil {
 		options.HasSeenAllSlotMaps = func() bool { return true }
 	}
