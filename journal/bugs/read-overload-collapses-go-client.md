@@ -37,3 +37,6 @@ A read with too little time left for its reply also moves to the end of the queu
 While the queue shrinks, for up to 3 s, every new read of a busy slot is refused.
 
 **Tests.** `TestFreeLinkSkipsReadThatCannotBeAnsweredInTime`, which was expected to fail, and those in `read_overload_test.go`.
+
+**A false alarm** of the first version refused 93,000 reads after a pause of 3 s at 37,000 a second. Its usual rate omitted the `NO-WAIT` pool, and its first refusal already shortened the queue.
+With both changed, two runs refused 11,000 and 13,000 there. The previous client let 206,000 time out in one.

@@ -38,9 +38,9 @@ type readBacklog struct {
 	sampleDuration, previousInterval time.Duration
 	removedCount                     int
 
-	// These describe the last call of recordUsualRate.
-	answeredCount int64
-	maintainedAt  instant
+	// arrivedCount counts the attempts since the last call of recordUsualRate, which the others describe.
+	arrivedCount, answeredTotal int64
+	maintainedAt                instant
 
 	// interval is the mean time between two removals in the faster of the last two samples, or zero.
 	interval atomic.Int64
@@ -50,6 +50,7 @@ type readBacklog struct {
 
 // recordArrival precedes the sending or queueing of a.
 func (p *readPool) recordArrival(a readAttempt) {
+	p.backlog.arrivedCount++
 	p.publishQueue()
 	// New reads alternate between a pool and its paired one. A long queue of the first may only be one of waiting reads.
 	admission := p.node.getReadAdmission(a.read)
@@ -68,18 +69,29 @@ func (p *readPool) publishQueue() {
 	p.backlog.oldestQueuedAt.Store(int64(oldestQueuedAt))
 }
 
-// recordUsualRate runs once in each maintenanceInterval.
+// recordUsualRate runs once in each maintenanceInterval. Neither the arrival of a backlog nor its draining raises the rate.
 func (p *readPool) recordUsualRate(now instant) {
-	b, answeredCount := &p.backlog, p.answeredCount.Load()
-	if !p.identity.refusesWaitingReads {
-		rate := p.node.usualReadRate.Load()
-		rate -= rate / usualRateDecayDivisor
-		if len(p.waitingAttempts) < maxLinkDepth {
-			rate = max(rate, int64(float64(answeredCount-b.answeredCount)/max(now-b.maintainedAt, maintenanceInterval).Seconds()))
-		}
-		p.node.usualReadRate.Store(rate)
+	if p.identity.refusesWaitingReads {
+		return
 	}
-	b.answeredCount, b.maintainedAt = answeredCount, now
+	key := p.poolKey
+	key.identity.refusesWaitingReads = true
+	var arrivedCount, answeredCount int64
+	hasBacklog := false
+	for _, pool := range []*readPool{p, p.reader.pools[key]} {
+		if pool != nil {
+			b, total := &pool.backlog, pool.answeredCount.Load()
+			arrivedCount, answeredCount = arrivedCount+b.arrivedCount, answeredCount+total-b.answeredTotal
+			b.arrivedCount, b.answeredTotal = 0, total
+			hasBacklog = hasBacklog || len(pool.waitingAttempts) > 0 && now-pool.waitingAttempts[0].queuedAt > maxRemovalGap
+		}
+	}
+	rate := p.node.usualReadRate.Load()
+	if rate -= rate / usualRateDecayDivisor; !hasBacklog {
+		rate = max(rate, int64(float64(min(arrivedCount, answeredCount))/max(now-p.backlog.maintainedAt, maintenanceInterval).Seconds()))
+	}
+	p.node.usualReadRate.Store(rate)
+	p.backlog.maintainedAt = now
 }
 
 // recordRemovals follows the removal of count attempts from the queue, which may be zero.
@@ -125,8 +137,9 @@ func (c *slotReadCounts) addReads(slot Slot, count int32) {
 type readAdmission struct {
 	// pool has the queue that they join.
 	pool atomic.Pointer[readPool]
-	// The index of overloads is the bit length of a timeout. An overload ends a quarter of it after the last refusal.
-	overloads [64]struct{ endsAt, maxLength atomic.Int64 }
+	// The index of overloads is the bit length of a timeout. An overload is lasting from a refusal that follows the first
+	// by a quarter of it, until none has occurred for a whole one. maxLength applies during that time.
+	overloads [64]struct{ startedAt, endsAt, maxLength atomic.Int64 }
 }
 
 func (n *Node) getReadAdmission(read *Read) *readAdmission {
@@ -151,20 +164,24 @@ func (r *Reader) isExcessRead(read *Read, now instant) bool {
 	if length <= maxLinkDepth {
 		return false
 	}
-	maxLength := overload.maxLength.Load()
-	if now >= instant(overload.endsAt.Load()) {
-		if maxLength = p.getMaxQueueLength(timeout, now); length <= maxLength {
-			return false
-		}
-		maxLength /= overloadLengthDivisor
-		overload.maxLength.Store(maxLength)
+	maxLength, isLasting := overload.maxLength.Load(), now < instant(overload.endsAt.Load())
+	if !isLasting {
+		maxLength = p.getMaxQueueLength(timeout, now)
 	}
 	// A slot with under half of the mean number of reads is exempt, so a hot key fails only its own reads.
 	counts := &r.slotReadCounts
 	if length <= maxLength || 2*int64(counts.getCounter(read.Slot).Load())*int64(counts.busySlotCount.Load()) < length {
 		return false
 	}
-	overload.endsAt.Store(int64(now + timeout/4))
+	switch age := now - instant(overload.startedAt.Load()); {
+	case isLasting:
+		overload.endsAt.Store(int64(now + timeout))
+	case age > timeout/2:
+		overload.startedAt.Store(int64(now))
+	case age >= timeout/4:
+		overload.maxLength.Store(maxLength / overloadLengthDivisor)
+		overload.endsAt.Store(int64(now + timeout))
+	}
 	return true
 }
 

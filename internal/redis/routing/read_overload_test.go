@@ -124,7 +124,7 @@ func TestOverloadRefusesOnlyExcessReads(t *testing.T) {
 		require.True(t, m.pool.reader.isExcessRead(m.newRead(0, protocol.AnswerTimeout), m.now))
 		require.False(t, m.pool.reader.isExcessRead(m.newRead(1, protocol.AnswerTimeout), m.now), "a read of another slot")
 		require.False(t, m.pool.reader.isExcessRead(m.newRead(0, time.Minute), m.now), "a read with a longer timeout")
-		m.runLoad(2*time.Second, capacity*7/10, capacity)
+		m.runLoad(5*time.Second, capacity*7/10, capacity)
 		require.Empty(t, m.pool.waitingAttempts)
 		require.Zero(t, m.runLoad(3*time.Second, capacity*7/10, 0).refusedCount, "a stall after the overload")
 	}
@@ -157,6 +157,29 @@ func TestQueueWithoutSamplesIsBounded(t *testing.T) {
 	m := newQueueModel(t)
 	m.runLoad(3*time.Second, 50_000, 0)
 	require.InDelta(t, maxUnmeasuredLength, len(m.pool.waitingAttempts), 2)
+}
+
+func TestBacklogJustAboveLimitLosesFewReads(t *testing.T) {
+	const capacity, rate = 40_000, 28_000
+	m := newQueueModel(t)
+	m.runLoad(3*time.Second, rate, capacity)
+	m.runLoad(modelStep, 100*(capacity*7/2), capacity)
+	counts := m.runLoad(15*time.Second, rate, capacity)
+	require.Positive(t, counts.refusedCount)
+	require.Less(t, counts.refusedCount, rate/2)
+}
+
+func TestUsualRateCountsBothPoolsButNoDrainedBacklog(t *testing.T) {
+	const capacity, rate = 40_000, 10_000
+	m := newQueueModel(t)
+	m.runLoad(2*time.Second, rate, 0)
+	m.runLoad(2*time.Second, rate, capacity)
+	require.InEpsilon(t, rate, m.pool.node.usualReadRate.Load(), 0.05)
+	paired := m.pool.getPairedPool()
+	paired.backlog.arrivedCount = rate
+	paired.answeredCount.Add(rate)
+	m.runLoad(time.Second, rate, capacity)
+	require.InEpsilon(t, 2*rate, m.pool.node.usualReadRate.Load(), 0.05)
 }
 
 func TestQueueOfWaitingReadsRefusesNoOtherRead(t *testing.T) {
