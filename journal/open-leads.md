@@ -44,7 +44,6 @@ These were tried on later builds:
 
 ## Possible outages and delays
 
-- A Go client offered 36,000 increments of one key a second to three voters on one CPU. In 9 of 10 runs of 20 s, goodput fell below a fifth of its usual level for 1 to 6 s, and 30,000 to 107,000 calls got a node's `UNCERTAIN` (reproduced, not traced). No check or freeze failed in the four runs that recorded them.
 - A site that reaches only one voter once got `CLUSTERDOWN` for about 7 s after a voter's restart. A new run found [a lasting outage of such sites with two copies](bugs/isolated-copies-forward-to-each-other.md), and otherwise only 0.5 s.
 - The `recover` of ef148fdb leaves a partly upgraded cluster down. `recover --destroyed` refuses if no voter is left and the operator's clock is over 5 s wrong.
 - One of 14 overloaded bulk loads got a single `TRYAGAIN`.
@@ -58,7 +57,6 @@ These were tried on later builds:
 - With two clusters on four CPUs and no fault, 24% and 52% of the writes were refused (no control). In such runs, 11 episodes had a read of an idle key that took 107 to 632 ms; a paired control had none.
 - On voters of one CPU at 60 to 70% of their capacity, a voter's restart, and a site that moves 400 ms away while the load triples, each got writes refused in two of three runs ([figures](../docs/benchmarks-components.md#slow-sites-and-overload)). The simulator showed both with late timers, and no longer does. On three voters, six restarts at 8,400 writes a second refused none; the restart on world8 was not repeated.
 - The distant site was measured again on four shared CPUs: no refusal at 4,200 writes a second, also before this release's changes to exclusion, and refusals in two of three runs at 5,100. In the first second a voter postponed 6,200 times, each to every holder, and the voters' utilization was 0.5 to 0.85 instead of 0.3 to 0.6. One promise for all ranges might avoid that.
-- The [matrix of requests](request-matrix.md#what-stands-in-the-way) leaves a reproduced lead: uncertain writes of an overloaded Go client on one key.
 - On fresh seeds, `TestFaultDuringElection` once had a write of 2.1 to 2.3 s in 2 of 400, which were not traced. Seeds 1,001 to 1,400 now pass.
 - A read at an untouched site took about 190 ms after a voter's crash, three times on real processes. It is not traced; the simulator's slowest in 91 seeds took 146 ms.
 - With three voter sites of two nodes and users, the loss of one site and of a second voter of the membership record stops all keys (reproduced). b1d367f served 14 of 32, but [kept removed users](user-confirmation-quorums.md).

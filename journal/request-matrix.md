@@ -37,7 +37,7 @@ Early refusals first failed 8 to 11 writes of other slots in `TestHotSlotFailsNo
 - **After a pause of two voters,** 25,000 of about 31,000 writes were refused in the next 5 s, at utilizations of 0.1 to 0.5, and 164 in the 3 s after that. The probable causes are the origin's estimate of the proposal delay,
   which has measured the outage, and the commit window, which grows again from its minimum. Both are [confirmed and fixed since](bugs/outage-counts-as-queue.md).
 - **The Go client on one key.** About 9 s into an overload its oldest calls reach their deadline. The worst second then carried 0 to 8,300 writes, and 26,000 to 86,000 of 900,000 calls ended uncertain, in each of eight runs.
-  Refusing small writes with too little time left, as the origin does for large ones, gave 26,000 to 66,000 against 47,000 to 86,000, with the same gap. It was not kept, and the cause is not traced.
+  Refusing small writes with too little time left, as the origin does for large ones, gave 26,000 to 66,000 against 47,000 to 86,000, with the same gap. It was not kept. [The cause and its fix](bugs/hot-key-overload-makes-writes-uncertain.md) were found later.
 - **Urgent writes** are still as slow as the other writes of their range. [The remedies](admission-queue.md#the-latency-of-urgent-writes) change the protocol, and were not tried.
 
 A refusal that reaches the engine does cost one call in the simulator. With a call of 140 µs and 130 µs for each KiB, three times a load that it carries leaves 55 to 71% of that load on one range, in 12 seeds. `TestOverloadKeepsGoodput` expects 80%, as the known issue `refusals-lower-goodput`.

@@ -133,6 +133,9 @@ func (b *retryBudget) recordDelay(a *writeAttempt, now instant) {
 // recordSuccess follows an accepted reply.
 func (w *Writer) recordSuccess(a *writeAttempt, now instant) {
 	write := a.write
+	if s := w.getSlotLoad(write.Slot); s != nil {
+		s.successCount++
+	}
 	if b := w.retryBudgets[write.Slot.GetKeyspace()]; b != nil && b.usedTokenCount > 0 {
 		b.recordDelay(a, now)
 		count := float64(tokensPerSuccess)

@@ -154,7 +154,7 @@ func (w *Writer) setTimer(write *Write, delay time.Duration) {
 		return
 	}
 	write.timer = time.AfterFunc(delay, func() {
-		w.mutex.Lock()
+		w.acquireMutexFor(write)
 		defer w.releaseMutex()
 		w.advanceWrite(write, readClock())
 	})
@@ -255,8 +255,6 @@ func (w *Writer) finishWrite(write *Write) {
 		write.timer.Stop()
 	}
 	delete(w.writes, write)
-	if w.slotWriteCounts[write.Slot]--; w.slotWriteCounts[write.Slot] == 0 {
-		delete(w.slotWriteCounts, write.Slot)
-	}
+	w.addSlotWrites(write.Slot, -1, readClock())
 	w.finishedWrites = append(w.finishedWrites, finishedWrite{write.Operation, err})
 }

@@ -163,6 +163,7 @@ func (w *Writer) maintainLinks() {
 			w.checkLink(l, readClock())
 		}
 		w.maintainRetryBudgets(readClock())
+		w.maintainSlotLoads(readClock())
 		w.releaseMutex()
 	}
 }

@@ -35,6 +35,9 @@ type Writer struct {
 	goroutines       sync.WaitGroup
 	unfinishedWrites sync.WaitGroup
 
+	// slotLoads maps a Slot to its *slotLoad. Only a holder of mutex changes it.
+	slotLoads sync.Map
+
 	// mutex also guards the state of each Write and writeLink. releaseMutex unlocks it.
 	mutex           sync.Mutex
 	isClosed        bool
@@ -65,7 +68,11 @@ func NewWriter(router *Router, options WriterOptions) *Writer {
 
 // StartWrite takes a new Write. It makes one call of Operation.Finish, possibly before it returns.
 func (w *Writer) StartWrite(write *Write) {
-	w.mutex.Lock()
+	if !w.acquireMutexForNewWrite(write) {
+		write.state = writeFinished
+		write.Operation.Finish(errWriteBacklog)
+		return
+	}
 	if w.isClosed {
 		write.state = writeFinished
 		w.mutex.Unlock()
@@ -75,14 +82,14 @@ func (w *Writer) StartWrite(write *Write) {
 	defer w.releaseMutex()
 	w.unfinishedWrites.Add(1)
 	w.writes[write] = struct{}{}
-	w.slotWriteCounts[write.Slot]++
 	write.startedAt = readClock()
+	w.addSlotWrites(write.Slot, 1, write.startedAt)
 	w.advanceWrite(write, write.startedAt)
 }
 
 // StopWrite prevents further attempts. One that was sent is still awaited, until its deadline.
 func (w *Writer) StopWrite(write *Write, cause error) {
-	w.mutex.Lock()
+	w.acquireMutexFor(write)
 	defer w.releaseMutex()
 	write.stopAttempts(cause)
 	w.advanceWrite(write, readClock())
