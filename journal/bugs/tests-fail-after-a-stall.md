@@ -25,7 +25,7 @@ Whole packages were then run with repeated pauses of 0.3 to 1.5 s, and of 2 to 5
 | Tests | Cause | Fix |
 |---|---|---|
 | `TestLaterBatchOfAPipelineUsesANewKeyspace` | Its fake node replies after a refresh of the routes, up to 0.5 s into a timeout of 1.2 s | Attempts last a minute |
-| `TestBulkWritesOfRepeatedKeyAllGetOutOfMemory`, `TestShareTakesOverSilentProcess`, `TestOnlyRoutedRunHidesARefusingNode`, `TestCutIsNotTakenForBlockedUDP`, `TestShortCutDelaysOnlyMessagesSentDuringIt`, `TestMemoryOfAnIdleConnectionIsBounded`, `TestBulkModeRunsRepeatedKeysInOrderDespiteRefusals` | A real timeout ended | `stalltest.Run` |
+| `TestBulkWritesOfRepeatedKeyAllGetOutOfMemory`, `TestShareTakesOverSilentProcess`, `TestOnlyRoutedRunHidesARefusingNode`, `TestCutIsNotTakenForBlockedUDP`, `TestShortCutDelaysOnlyMessagesSentDuringIt`, `TestMemoryOfAnIdleConnectionIsBounded`, `TestBulkModeRunsRepeatedKeysInOrderDespiteRefusals`, `TestBackpressureDoesNotExpireTheWriteOfAHalfClosedConnection`, `TestWaitForUsersCountsTowardTheTimeoutOfReads`, `TestCommandsAwaitLateConfirmation`, `TestMergeShares` | A real timeout ended | `stalltest.Run` |
 | `TestPipelineEqualsSequentialExecution` | The fixture of `resp` had the default timeout of 3.9 s | Its default is a minute |
 
 A stall beyond the product's timeout of 4 s still fails a test that has a request in progress with the default timeouts, such as those of `client` on a real cluster.

@@ -197,7 +197,7 @@ func TestRunEndsOnCancellation(t *testing.T) {
 }
 
 // measureShares runs one process's work for each node, and passes the results through files.
-func measureShares(t *testing.T, cluster *fakeCluster, options Options) []*Result {
+func measureShares(t testing.TB, cluster *fakeCluster, options Options) []*Result {
 	var shares []Options
 	for index, site := range cluster.sites {
 		// An outgoing connection could take an ephemeral port before Measure listens on it.
@@ -251,24 +251,26 @@ func measureSharesAt(t testing.TB, shares []Options, startAt time.Time) ([]*Resu
 
 func TestMergeShares(t *testing.T) {
 	t.Parallel()
-	cluster := startFakeCluster(t, 2, 2)
-	options := cluster.newOptions()
-	options.WarmUp = 100 * time.Millisecond
-	results := measureShares(t, cluster, options)
-	report, err := Merge(results, time.Millisecond)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if count := report.Total.Checks.Count; report.Err() != nil || count < 300 || count > 500 || len(report.Nodes) != 4 ||
-		report.ProbeReads.Count == report.ProbeReads.FailureCount {
-		t.Fatalf("expected about 400 checks, 4 nodes, probe reads and no violation:\n%s", report.FormatText())
-	}
-	if _, err := Merge(append(results, results[0]), 0); err == nil {
-		t.Error("a duplicate result was accepted")
-	}
-	if report, err := Merge(results[1:], time.Millisecond); err != nil || report.Err() != nil || report.MissingResultCount != 1 {
-		t.Errorf("error = %v, expected a valid report with one missing result", err)
-	}
+	stalltest.Run(t, func(t testing.TB) {
+		cluster := startFakeCluster(t, 2, 2)
+		options := cluster.newOptions()
+		options.WarmUp = 100 * time.Millisecond
+		results := measureShares(t, cluster, options)
+		report, err := Merge(results, time.Millisecond)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if count := report.Total.Checks.Count; report.Err() != nil || count < 300 || count > 500 || len(report.Nodes) != 4 ||
+			report.ProbeReads.Count == report.ProbeReads.FailureCount {
+			t.Fatalf("expected about 400 checks, 4 nodes, probe reads and no violation:\n%s", report.FormatText())
+		}
+		if _, err := Merge(append(results, results[0]), 0); err == nil {
+			t.Error("a duplicate result was accepted")
+		}
+		if report, err := Merge(results[1:], time.Millisecond); err != nil || report.Err() != nil || report.MissingResultCount != 1 {
+			t.Errorf("error = %v, expected a valid report with one missing result", err)
+		}
+	})
 }
 
 func TestMergeFindsDivergentSites(t *testing.T) {

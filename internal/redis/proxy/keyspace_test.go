@@ -12,10 +12,11 @@ import (
 
 	"github.com/leasekv/leasekv/internal/redis/routing"
 	"github.com/leasekv/leasekv/internal/redis/routing/routingtest"
+	"github.com/leasekv/leasekv/internal/testing/stalltest"
 )
 
 // startRegionalProxy returns a proxy at site a, whose node is down. Its file has no keyspace, and its fallback sites are b and c.
-func startRegionalProxy(t *testing.T, handler routingtest.Handler, prepareCluster func(*routingtest.Cluster)) (*testCluster, *routingtest.Cluster) {
+func startRegionalProxy(t testing.TB, handler routingtest.Handler, prepareCluster func(*routingtest.Cluster)) (*testCluster, *routingtest.Cluster) {
 	cluster := routingtest.StartCluster(t, handler, "a-0", "b-0", "c-0")
 	require.NoError(t, cluster.Nodes["a-0"].Listener.Close())
 	prepareCluster(cluster)
@@ -85,21 +86,23 @@ func (c *testCluster) runCommand(text string) string {
 // Paused nodes let the confirmation lapse without a failed probe, as a pause of the proxy does.
 func TestCommandsAwaitLateConfirmation(t *testing.T) {
 	t.Parallel()
-	c, cluster := startRegionalProxy(t, func(routingtest.Request) string { return "+OK\r\n" }, func(*routingtest.Cluster) {})
-	router := c.proxy.router
-	router.WaitForSurvey(t.Context())
-	require.Eventually(t, func() bool { return c.runCommand("GET card") == "+OK\r\n" && c.runCommand("SET card 1") == "+OK\r\n" }, testTimeout, time.Millisecond)
-	for _, n := range cluster.Nodes {
-		n.Pause.Lock()
-	}
-	require.Eventually(t, func() bool {
-		return router.CheckTarget(0, router.SelectOrderedNode(0, nil), 0) != nil
-	}, testTimeout, time.Millisecond)
-	reader, writer := c.connectClient("GET card"), c.connectClient("SET card 2")
-	time.Sleep(100 * time.Millisecond) // A longer or shorter delay cannot fail the test.
-	for _, n := range cluster.Nodes {
-		n.Pause.Unlock()
-	}
-	reader.expectReplies("+OK")
-	writer.expectReplies("+OK")
+	stalltest.Run(t, func(t testing.TB) {
+		c, cluster := startRegionalProxy(t, func(routingtest.Request) string { return "+OK\r\n" }, func(*routingtest.Cluster) {})
+		router := c.proxy.router
+		router.WaitForSurvey(t.Context())
+		require.Eventually(t, func() bool { return c.runCommand("GET card") == "+OK\r\n" && c.runCommand("SET card 1") == "+OK\r\n" }, testTimeout, time.Millisecond)
+		for _, n := range cluster.Nodes {
+			n.Pause.Lock()
+		}
+		require.Eventually(t, func() bool {
+			return router.CheckTarget(0, router.SelectOrderedNode(0, nil), 0) != nil
+		}, testTimeout, time.Millisecond)
+		reader, writer := c.connectClient("GET card"), c.connectClient("SET card 2")
+		time.Sleep(100 * time.Millisecond) // A longer or shorter delay cannot fail the test.
+		for _, n := range cluster.Nodes {
+			n.Pause.Unlock()
+		}
+		reader.expectReplies("+OK")
+		writer.expectReplies("+OK")
+	})
 }

@@ -7,22 +7,26 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/leasekv/leasekv/internal/testing/stalltest"
 )
 
 func TestBackpressureDoesNotExpireTheWriteOfAHalfClosedConnection(t *testing.T) {
 	t.Parallel()
-	site := startSite(t, Options{AnswerTimeout: time.Hour, MaxPipelineDepth: 1})
-	site.holdRequests()
-	site.update(func() { site.hasNoLease = true })
-	client := site.dialServer(t, 0)
-	client.sendCommands("GET a", "SET b 1")
-	require.NoError(t, client.socket.CloseWrite())
-	read := site.takeRequests(t, 1)
-	time.Sleep(MaxClosedInputAge * 5 / 4)
-	site.completeRequests(read...)
-	write := site.takeRequests(t, 1)
-	site.completeRequests(write...)
-	require.Greater(t, write[0].request.Deadline, testElapsedTime)
+	stalltest.Run(t, func(t testing.TB) {
+		site := startSite(t, Options{AnswerTimeout: time.Hour, MaxPipelineDepth: 1})
+		site.holdRequests()
+		site.update(func() { site.hasNoLease = true })
+		client := site.dialServer(t, 0)
+		client.sendCommands("GET a", "SET b 1")
+		require.NoError(t, client.socket.CloseWrite())
+		read := site.takeRequests(t, 1)
+		time.Sleep(MaxClosedInputAge * 5 / 4)
+		site.completeRequests(read...)
+		write := site.takeRequests(t, 1)
+		site.completeRequests(write...)
+		require.Greater(t, write[0].request.Deadline, testElapsedTime)
+	})
 }
 
 func dialIdleSocket(t *testing.T) net.Conn {

@@ -190,7 +190,7 @@ func (b *fakeBackend) releaseRequests() {
 }
 
 // takeRequests waits for count held requests, and fails if there are more.
-func (b *fakeBackend) takeRequests(t *testing.T, count int) (taken []submission) {
+func (b *fakeBackend) takeRequests(t testing.TB, count int) (taken []submission) {
 	t.Helper()
 	waitUntil(t, func() bool {
 		b.update(func() { taken, b.held = append(taken, b.held...), nil })

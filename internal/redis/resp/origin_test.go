@@ -14,7 +14,7 @@ func buildWriterEntries(attributes ...security.Attribute) []security.UserEntry {
 	return []security.UserEntry{entry}
 }
 
-func createWriter(t *testing.T, attributes ...security.Attribute) *security.Users {
+func createWriter(t testing.TB, attributes ...security.Attribute) *security.Users {
 	users, err := security.NewUsers(buildWriterEntries(attributes...))
 	require.NoError(t, err)
 	return users

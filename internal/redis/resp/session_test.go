@@ -16,6 +16,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
+	"github.com/leasekv/leasekv/internal/testing/stalltest"
 )
 
 func TestExecFailsAfterWatchThatCachingRefused(t *testing.T) {
@@ -168,33 +169,35 @@ func TestWaitForUsersCountsTowardCommandsThatArriveMeanwhile(t *testing.T) {
 
 func TestWaitForUsersCountsTowardTheTimeoutOfReads(t *testing.T) {
 	t.Parallel()
-	const waitTime = time.Second
-	waitStarted, inputSent := make(chan struct{}), make(chan struct{})
-	var isConfirmed atomic.Bool
-	site := startSite(t, Options{Users: createWriter(t), AnswerTimeout: testTimeout, CheckUsersConfirmed: func(_ topology.KeyspaceID, deadline time.Time) error {
-		if !deadline.IsZero() {
-			close(waitStarted)
-			<-inputSent
-			time.Sleep(waitTime + maxWakeDelay)
-			isConfirmed.Store(true)
-		}
-		if !isConfirmed.Load() {
-			return command.Error("LOADING cause")
-		}
-		return nil
-	}})
-	site.update(func() { site.isHolding, site.hasNoLease = true, true })
-	client := site.dialServer(t, 0)
-	client.sendCommands("AUTH default-password", "GET a")
-	<-waitStarted
-	client.sendCommands("GET b")
-	expectedBefore := time.Now().Add(testTimeout + waitTime)
-	close(inputSent)
-	defer site.completeRequests(site.takeRequests(t, 2)...)
-	p := &site.servers[0].listConnections()[0].pipeline
-	p.applyChange(func() {
-		assert.Less(t, p.head.deadline.answerAt, expectedBefore)
-		assert.Less(t, p.tail.deadline.answerAt, expectedBefore)
+	stalltest.Run(t, func(t testing.TB) {
+		const waitTime = time.Second
+		waitStarted, inputSent := make(chan struct{}), make(chan struct{})
+		var isConfirmed atomic.Bool
+		site := startSite(t, Options{Users: createWriter(t), AnswerTimeout: testTimeout, CheckUsersConfirmed: func(_ topology.KeyspaceID, deadline time.Time) error {
+			if !deadline.IsZero() {
+				close(waitStarted)
+				<-inputSent
+				time.Sleep(waitTime + maxWakeDelay)
+				isConfirmed.Store(true)
+			}
+			if !isConfirmed.Load() {
+				return command.Error("LOADING cause")
+			}
+			return nil
+		}})
+		site.update(func() { site.isHolding, site.hasNoLease = true, true })
+		client := site.dialServer(t, 0)
+		client.sendCommands("AUTH default-password", "GET a")
+		<-waitStarted
+		client.sendCommands("GET b")
+		expectedBefore := time.Now().Add(testTimeout + waitTime)
+		close(inputSent)
+		defer site.completeRequests(site.takeRequests(t, 2)...)
+		p := &site.servers[0].listConnections()[0].pipeline
+		p.applyChange(func() {
+			assert.Less(t, p.head.deadline.answerAt, expectedBefore)
+			assert.Less(t, p.tail.deadline.answerAt, expectedBefore)
+		})
 	})
 }
 
