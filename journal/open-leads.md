@@ -46,6 +46,7 @@ These were tried on later builds:
 
 - A site that reaches only one voter once got `CLUSTERDOWN` for about 7 s after a voter's restart. A new run found [a lasting outage of such sites with two copies](bugs/isolated-copies-forward-to-each-other.md), and otherwise only 0.5 s.
 - The `recover` of ef148fdb leaves a partly upgraded cluster down. `recover --destroyed` refuses if no voter is left and the operator's clock is over 5 s wrong.
+- A Go client with only `Addresses` was paused for seconds during a test, and `FollowChanges` then failed with "no node has reported the cluster's admin addresses" (seen once). By reading, a first survey that times out is repeated only after a minute.
 - One of 14 overloaded bulk loads got a single `TRYAGAIN`.
 - By reading, a large cached read that waits for its permit blocks its connection's other commands, so that writes of other slots can time out.
 - A follower learns of a new keyspace 2 s late. `node replace` under the same name drops a certificate's extra hosts. Commands and imports read a password file only once.
