@@ -7,7 +7,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 | Known issue | Design | Obstacle |
 |---|---|---|
 | `write-overload-of-slow-links` | A leader's first burst depends on the links' measured bandwidth | An idle cluster has measured none, and a smaller burst slows every rise on fast links |
-| `forwarded-reads-keep-node-excluded` | Prefer the feed only while the link has delivered well over the write rate, which the intents and the mean entry size give | |
+| `forwarded-reads-keep-node-excluded` | Prefer the feed also on a link that delivers less than twice the write rate | The catch-up is slow there even without reads, and most reads would fail meanwhile |
 
 ## Possible losses and wrong answers
 
@@ -101,7 +101,7 @@ These were tried on later builds:
 
 - Without `--require-targets`, the fault suite allows 1 s beyond the bounds of 2 s and 4 s. Only the simulator limits bandwidth, cuts one node's WAN path, or injects a fault at each step of a voter change.
 - The clock check of a new voter is untested in keyspaces of five voters. The cost of the hypervisor call in each read of a KVM guest is unmeasured.
-- The markers of `full-index-refuses-overwrites` and `timeout-waits-for-silent-node` accept any size of the miss, which depends on the machine, and the first also timeouts. That of `forwarded-reads-keep-node-excluded` accepts any unreadiness.
+- The markers of `full-index-refuses-overwrites` and `timeout-waits-for-silent-node` accept any size of the miss, which depends on the machine, and the first also timeouts.
 - Some simulations pass only with their seed. Of seeds 2 to 6, all fail `TestNewLeaderSendsALargeEntryOnce` with a second copy from the leader, two miss a bound of `TestOverloadDelaysNoUrgentWrite` by under 1%, and seed 3 fails 191 writes of `TestPartitionBesideStarvedVoters`.
 - `stalltest` repeats a test whose process was stalled, so on a starved machine it can hide an intermittent bug.
 - The simulator does not check the confirmation of users. Only scripted scenarios trip its check of usable copies when a guard is removed; 400 random seeds do not.

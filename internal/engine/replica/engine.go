@@ -273,6 +273,7 @@ func (e *Engine) run(queue Queue, work func() error, done func()) {
 // Receive processes a message. The engine retains payload.
 func (e *Engine) Receive(from topology.NodeID, channel transport.Channel, payload []byte) {
 	e.readClock()
+	e.exclusion.share.countMessage(channel, len(payload))
 	e.dispatchMessage(e.getPeer(from), channel, payload)
 }
 

@@ -58,6 +58,7 @@ func (e *Engine) receiveFeed(from *peer, d *message.Decoder) {
 		case message.FeedEntryKind:
 			if next := d.ReadFeedEntry(); d.IsValid() {
 				header.Offset += getFeedCost(next.Entry)
+				e.exclusion.share.countEntry(getFeedCost(next.Entry))
 				r := e.getReplica(d.Range)
 				r.sampleTransit(from, next.Entry)
 				r.sampleRelay(from, next.Entry)
@@ -67,6 +68,7 @@ func (e *Engine) receiveFeed(from *peer, d *message.Decoder) {
 		case message.UncommittedEntryKind:
 			if next := d.ReadUncommittedEntry(); d.IsValid() {
 				header.Offset += getFeedCost(next.Entry)
+				e.exclusion.share.countEntry(getFeedCost(next.Entry))
 				r := e.getReplica(d.Range)
 				r.sampleTransit(from, next.Entry)
 				r.sampleRelay(from, next.Entry)
@@ -79,7 +81,7 @@ func (e *Engine) receiveFeed(from *peer, d *message.Decoder) {
 	e.flushRelayedEntries()
 	// Entries with a stale stream token are accepted, but header.Offset and header.CompleteAt are ignored.
 	if s := from.holderStream; s != nil && s.state.GetToken() == header.Token {
-		if s.feedCompleteAt = header.CompleteAt; !e.exclusion.isYieldingToReads {
+		if s.feedCompleteAt = header.CompleteAt; !e.exclusion.share.isYieldingToReads {
 			s.feedOffset = header.Offset
 		}
 	}

@@ -21,8 +21,7 @@ type exclusionState struct {
 	isExcluded atomic.Bool
 	// laggingLimiter is limiter for the holders that are a second behind. A shorter lag of most sites must not send clients back to those.
 	limiter, laggingLimiter policy.ExclusionLimiter
-	// isYieldingToReads stops the confirmations that reopen the voters' feed and snapshot windows.
-	isYieldingToReads bool
+	share                   inboundShare
 }
 
 // IsExcluded reports whether the voters exclude any shard of this node, so that its clients should use another.
@@ -144,15 +143,7 @@ func (e *Engine) updateOwnExclusion(interval time.Duration) {
 	case wasExcluded && !isExcluded:
 		e.logger.Info("this node is no longer excluded")
 	}
-	e.exclusion.isYieldingToReads = e.shouldYieldToReads()
-}
-
-// shouldYieldToReads reports whether the replies to the forwarded reads of an excluded node lack the bandwidth or the CPU time
-// that its feed takes. The first quarter of each period is the feed's, so that it never stops.
-func (e *Engine) shouldYieldToReads() bool {
-	return e.isExcluded() && time.Duration(e.clock.now)%e.timing.Period >= e.timing.Period/4 && slices.ContainsFunc(e.origin.forwardList, func(op *operation) bool {
-		return op.forwardedTo != nil && !op.needsEntry && e.clock.now.Sub(op.forwardedAt) > op.forwardedTo.roundTrip.GetEstimate()+2*e.timing.GetSilenceTimeout()
-	})
+	e.updateInboundShare(interval)
 }
 
 // getSlowness combines the holder's reports. Each pause delays the writes in progress, so frequent ones need no lag to count.

@@ -102,7 +102,7 @@ func (e *Engine) hasFeedBacklog(p *peer) bool {
 // confirmSnapshotBytes returns the total that reopens the voter's snapshot window. While live entries queue for the
 // network or the store, it advances once per lease period, which keeps the voter from closing the stream.
 func (e *Engine) confirmSnapshotBytes(s *holderStream) uint64 {
-	if !e.isInstallStalled() && (!e.copy.isYielding && !e.exclusion.isYieldingToReads || e.clock.now.Sub(s.snapshotConfirmedAt) > e.timing.Period) {
+	if !e.isInstallStalled() && (!e.copy.isYielding && !e.exclusion.share.isYieldingToReads || e.clock.now.Sub(s.snapshotConfirmedAt) > e.timing.Period) {
 		s.confirmedSnapshotBytes, s.snapshotConfirmedAt = s.snapshotBytes, e.clock.now
 	}
 	return s.confirmedSnapshotBytes

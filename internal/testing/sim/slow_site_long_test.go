@@ -113,23 +113,40 @@ func TestExcludedNodeServesClientsThatStay(t *testing.T) {
 // The link carries three times the writes, or the replies to about half of the reads, which are local again once the node has caught up.
 func TestExcludedNodeCatchesUpBesideForwardedReads(t *testing.T) {
 	t.Parallel()
+	assert.Less(t, measureCatchUpTime(t, 3, 700), maxCatchUpTime)
+}
+
+func TestExcludedNodeCatchesUpOnLinkWithLittleSpareBandwidth(t *testing.T) {
+	t.Parallel()
+	require.Less(t, measureCatchUpTime(t, 1.6, 1), maxCatchUpTime)
+	assert.Less(knownissue.ExpectFailure(t, "forwarded-reads-keep-node-excluded"), measureCatchUpTime(t, 1.6, 700), maxCatchUpTime)
+}
+
+const maxCatchUpTime = 30 * time.Second
+
+// measureCatchUpTime stalls the feed of a holder whose link carries linkFactor times the writes. It returns the time from
+// the end of that stall until the holder is ready, or maxCatchUpTime.
+func measureCatchUpTime(t *testing.T, linkFactor float64, readRate int) (elapsed time.Duration) {
 	runOnTopology(t, "world8", func(s *simulation) {
 		const writeRate, valueSize = 120, 4096
 		slow := s.nodes[s.voterSiteCount+1]
-		slow.downlink.bytesPerSecond = 3 * writeRate * valueSize
-		startOpenLoad(s, s.nodes[:s.voterSiteCount], writeRate, valueSize)
-		reads := startOpenLoad(s, []*node{slow}, 700, 0)
+		slow.downlink.bytesPerSecond = int(linkFactor * writeRate * valueSize)
+		writes := startOpenLoad(s, s.nodes[:s.voterSiteCount], writeRate, valueSize)
+		reads := startOpenLoad(s, []*node{slow}, readRate, 0)
 		s.runFor(3 * time.Second)
 		s.stallMessages(4*time.Second, allNodes, nodeIDs{slow.id}, transport.FeedChannel)
 		s.runFor(4 * time.Second)
 		require.True(t, slow.process.engine.GetStatus().IsExcluded)
-		stallEndedAt := s.now
-		for !slow.process.engine.GetStatus().IsReady && s.now-stallEndedAt < 30*time.Second {
+		for ; !slow.process.engine.GetStatus().IsReady && elapsed < maxCatchUpTime; elapsed += 100 * time.Millisecond {
 			s.runFor(100 * time.Millisecond)
 		}
-		t.Logf("ready after %v; reads %v", s.now-stallEndedAt, reads)
-		assert.Less(knownissue.ExpectFailure(t, "forwarded-reads-keep-node-excluded"), s.now-stallEndedAt, 30*time.Second)
+		t.Logf("ready after %v; reads %v", elapsed, reads)
+		require.Zero(t, writes.failureCount)
+		if elapsed >= maxCatchUpTime {
+			require.Equal(t, "network", slow.process.engine.GetStatus().ExclusionCause)
+		}
 	})
+	return elapsed
 }
 
 // A holder that fell behind would need snapshots, and so return long after its cause has ended.
