@@ -66,12 +66,16 @@ func revokeRemovedNodes(directory string, previous []topology.Node, cluster *top
 	return events, nil
 }
 
-// revokeFormerNodes precedes the issue of a certificate for node, whose name cluster lacks. A certificate identifies a node by its name, so that of a
-// former node would become valid again, if its removal has not revoked it. The result is the operator's remaining step, if any.
+// revokeFormerNodes precedes the issue of a certificate for node. A certificate identifies a node by its name, so if cluster lacks the name, that of a
+// former node would become valid again, unless its removal has revoked it. The result is the operator's remaining step, if any.
 func revokeFormerNodes(directory string, node topology.Node, cluster *topology.Cluster) (revocationStep string, _ error) {
 	name := node.Name
-	if directory == "" || cluster.FindNode(name) != nil {
+	if directory == "" {
 		return "", nil
+	}
+	// A cluster that has returned to a copy assigns IDs again.
+	if err := security.DeleteSuccessorRecord(directory, node); err != nil || cluster.FindNode(name) != nil {
+		return "", err
 	}
 	switch err := security.RevokeCertificates(directory, name, false); {
 	case err == nil:

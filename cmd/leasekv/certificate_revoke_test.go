@@ -49,4 +49,9 @@ func TestOutdatedFileRevokesNoCertificateOfASuccessor(t *testing.T) {
 	_, err := revokeFormerNodes(directory, nodes[3], &topology.Cluster{})
 	require.NoError(t, err)
 	require.False(t, hasRevoked(nodes[0], nodes[3]), "the name was removed, and added again")
+	restored, err := topology.NewCluster(1, 1, []topology.Site{{Name: "s", IsVoter: true}}, nodes[:1])
+	require.NoError(t, err)
+	_, err = revokeFormerNodes(directory, nodes[1], restored)
+	require.NoError(t, err)
+	require.True(t, hasRevoked(nodes[0], nodes[1]), "the cluster returned to a copy, and assigned the ID again")
 }

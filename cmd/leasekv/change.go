@@ -91,7 +91,7 @@ func (f *changeFlags) runRequest(ctx context.Context, output io.Writer, request 
 			if err != nil {
 				return wrapConfigUpdateError(err, security.GetRevocationListPath(configuration.CredentialsDirectory), cluster, "run leasekv node resume")
 			}
-			if err := f.updateFile(cluster); err != nil {
+			if err := updateConfigFile(f.ConfigPath, cluster); err != nil {
 				return wrapConfigUpdateError(err, f.ConfigPath, cluster, "run leasekv node resume")
 			}
 			for _, removal := range removals {
@@ -109,14 +109,14 @@ func (f *changeFlags) runRequest(ctx context.Context, output io.Writer, request 
 	return coordinator.Run(ctx, request)
 }
 
-// updateFile reads the file again, because a setting may have been edited, or another command may have written a
+// updateConfigFile reads the file again, because a setting may have been edited, or another command may have written a
 // newer configuration, while this one waited.
-func (f *changeFlags) updateFile(cluster *topology.Cluster) error {
-	current, err := config.Load(f.ConfigPath)
+func updateConfigFile(path string, cluster *topology.Cluster) error {
+	current, err := config.Load(path)
 	if err != nil || !cluster.IsNewerThan(current.Cluster) {
 		return err
 	}
-	return config.WriteForCluster(f.ConfigPath, current, cluster)
+	return config.WriteForCluster(path, current, cluster)
 }
 
 // wrapConfigUpdateError reports that the nodes have cluster, although the update of the file at path failed with err.

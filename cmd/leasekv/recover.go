@@ -129,6 +129,11 @@ func (r *recoveryRun) prepareCluster(configuration *config.Config) error {
 	if err != nil || !r.client.Cluster.IsNewerThan(configuration.Cluster) {
 		return err
 	}
+	return r.updateFiles(configuration, knownNodes)
+}
+
+// updateFiles revokes the certificates of the knownNodes that have left, and stores the cluster in the configuration file.
+func (r *recoveryRun) updateFiles(configuration *config.Config, knownNodes []topology.Node) error {
 	const nextStep = "repeat this command, which has resumed no range yet"
 	removals, err := revokeRemovedNodes(configuration.CredentialsDirectory, knownNodes, r.client.Cluster)
 	if err != nil {
@@ -138,7 +143,7 @@ func (r *recoveryRun) prepareCluster(configuration *config.Config) error {
 		fmt.Fprintln(r.textOutput, removal.describeRemoval())
 	}
 	fmt.Fprintf(r.textOutput, "Writing membership version %d to %s.\n", r.client.Cluster.Version, r.ConfigPath)
-	if err := config.WriteForCluster(r.ConfigPath, configuration, r.client.Cluster); err != nil {
+	if err := updateConfigFile(r.ConfigPath, r.client.Cluster); err != nil {
 		return wrapConfigUpdateError(err, r.ConfigPath, r.client.Cluster, nextStep)
 	}
 	return nil

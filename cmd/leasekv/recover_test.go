@@ -1,12 +1,15 @@
 package main
 
 import (
+	"io"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/admin"
 	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/cluster/forcedrecovery"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
@@ -22,6 +25,22 @@ func TestDestroyedNodeMustBeSilent(t *testing.T) {
 func TestRefusalWithoutNonVoterSitesNamesReasonAndFlag(t *testing.T) {
 	report := recoveryReport{MissingNodes: []string{"tokyo-0"}, Ranges: []forcedrecovery.Plan{{MissingNodes: []topology.NodeID{3}, NeedsEveryVoter: true}}}
 	require.Regexp(t, "no non-voter site.*start tokyo-0.*--destroyed", report.describeRefusal())
+}
+
+func TestRecoveryKeepsNewerFileOfConcurrentCommand(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "cluster.toml")
+	require.NoError(t, runArguments(t, "init", "--insecure", "--config", path))
+	initial, err := config.Load(path)
+	require.NoError(t, err)
+	fetched, newest := *initial.Cluster, *initial.Cluster
+	fetched.Version, newest.Version = initial.Cluster.Version+1, initial.Cluster.Version+2
+	require.NoError(t, config.WriteForCluster(path, initial, &newest))
+
+	run := recoveryRun{recoverCommand: &recoverCommand{ConfigPath: path}, client: &admin.RecoveryClient{Cluster: &fetched}, textOutput: io.Discard}
+	require.NoError(t, run.updateFiles(initial, initial.Cluster.Nodes))
+	written, err := config.Load(path)
+	require.NoError(t, err)
+	require.Equal(t, newest.Version, written.Cluster.Version)
 }
 
 func TestReplacedNodeIsDeclaredDestroyedByItsID(t *testing.T) {

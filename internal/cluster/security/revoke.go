@@ -113,6 +113,11 @@ func RecordSuccessor(directory string, successor topology.Node) error {
 	return disk.ReplaceFile(fileSystem, getSuccessorPath(directory, successor), []byte(successor.Name), privateFileMode)
 }
 
+// DeleteSuccessorRecord undoes RecordSuccessor for every node with successor's ID.
+func DeleteSuccessorRecord(directory string, successor topology.Node) error {
+	return os.RemoveAll(getSuccessorPath(directory, successor))
+}
+
 func getSuccessorPath(directory string, successor topology.Node) string {
 	return filepath.Join(directory, privateDirectoryName, issuedDirectoryName, fmt.Sprintf("%d.successor", successor.ID))
 }
