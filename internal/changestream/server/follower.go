@@ -36,6 +36,8 @@ type followedRange struct {
 	isLeased         bool
 	hasNewPosition   bool
 	failedRoundCount int
+	// needsSearch is set while the record after the cursor may precede those that the follower has read.
+	needsSearch bool
 	// isHistoryConfirmed is set if the node had a lease at the first record. Otherwise hasSkippedRecord is set.
 	isHistoryConfirmed, hasSkippedRecord bool
 	history                              replica.StoreBarrier // Of that lease.
@@ -57,6 +59,7 @@ type Follower struct {
 
 	offset, endOffset int64
 	heads             []storage.Position // At endOffset.
+	search            historySearch
 	isProving         bool
 	// startTime is not before the creation of the follower, or is zero while the node's time has no upper bound.
 	startTime changestream.Time
@@ -82,10 +85,12 @@ func NewFollower(leases Leases, log *changelog.Log, cursors []changestream.Progr
 		f.ranges[cursor.Range] = &followedRange{Progress: cursor}
 		if cursor.Index != 0 && getPosition(cursor.RangeCursor) != f.heads[cursor.Range] {
 			startTime = min(startTime, cursor.CompleteTime.ConvertToTime().UnixNano())
+			f.ranges[cursor.Range].needsSearch = getPosition(cursor.RangeCursor).IsBefore(f.heads[cursor.Range])
 		}
 	}
 	if f.offset = f.endOffset; startTime != math.MaxInt64 {
 		f.offset = min(log.FindOffset(startTime), f.endOffset)
+		f.search = historySearch{startOffset: f.offset, startTime: startTime, interval: firstSearchInterval}
 	}
 	return f
 }
@@ -139,6 +144,9 @@ func (f *Follower) getProvenTime(followed *followedRange, proof Proof) changestr
 // ReadFrame returns the next part of the round, which is valid until the next call.
 func (f *Follower) ReadFrame() (_ *changestream.Frame, isRoundEnd bool, _ error) {
 	f.frame = changestream.Frame{Changes: f.frame.Changes[:0], Progress: f.frame.Progress[:0]}
+	if !f.unread.HasMore() {
+		f.continueSearch()
+	}
 	if f.plainValues = f.plainValues[:0]; f.offset == f.endOffset && !f.unread.HasMore() {
 		if f.isProving {
 			f.finishProofs()
@@ -146,13 +154,19 @@ func (f *Follower) ReadFrame() (_ *changestream.Frame, isRoundEnd bool, _ error)
 		return &f.frame, true, nil
 	}
 	if !f.unread.HasMore() {
-		f.records, f.offset = f.log.ReadRecords(f.records, f.offset, f.endOffset)
+		f.records, f.offset = f.log.ReadRecords(f.records, f.offset, cmp.Or(f.search.endOffset, f.endOffset))
 		f.unread = wire.NewReader(f.records)
 	}
 	for f.unread.HasMore() && len(f.plainValues) < maxDecompressedBytes {
 		record := changelog.ReadRecord(&f.unread)
-		// Any other record is a duplicate, follows a gap, or belongs to another history.
-		if followed := f.ranges[record.Range]; followed != nil && followed.Index != 0 && getPosition(followed.RangeCursor) == record.GetPrevious() {
+		followed := f.ranges[record.Range]
+		if followed == nil || followed.Index == 0 {
+			continue
+		}
+		position := getPosition(followed.RangeCursor)
+		followed.needsSearch = followed.needsSearch && position.IsBefore(record.GetPrevious())
+		if position == record.GetPrevious() { // Any other record is a duplicate, follows a gap, or belongs to another history.
+			f.search.endOffset = 0 // The range's later records must be read again.
 			if err := f.addRecord(followed, &record); err != nil {
 				return nil, false, fmt.Errorf("change history of range %d: %w", record.Range, err)
 			}

@@ -74,7 +74,7 @@ var mutations = []mutation{
 	{"users-need-the-record-voters", "engine/replica/settings_quorum.go", "if !e.confirmation.quorum.isSeeking {", "if true {"},
 	{"users-attested-by-an-empty-disk", "engine/replica/settings_quorum.go", "return e.confirmation.verification.isComplete ||", "return true ||"},
 
-	{"stream-gap-ignored", "changestream/server/follower.go", "getPosition(followed.RangeCursor) == record.GetPrevious()", "followed.Index < record.Index"},
+	{"stream-gap-ignored", "changestream/server/follower.go", "position == record.GetPrevious()", "followed.Index < record.Index"},
 	{"stream-cut-without-proof", "changestream/server/follower.go", "isLeased; isIdle {", "isLeased; true {"},
 	{"stream-cut-before-barrier", "changestream/server/follower.go", "isLeased; isIdle {", "isLeased; isLeased {"},
 	{"stream-late-entry-keeps-time", "changestream/server/follower.go", "Time: followed.CompleteTime + 1", "Time: convertTime(entry.GetTime())"},
