@@ -40,3 +40,10 @@ While the queue shrinks, for up to 3 s, every new read of a busy slot is refused
 
 **A false alarm** of the first version refused 93,000 reads after a pause of 3 s at 37,000 a second. Its usual rate omitted the `NO-WAIT` pool, and its first refusal already shortened the queue.
 With both changed, two runs refused 11,000 and 13,000 there. The previous client let 206,000 time out in one.
+
+**Two backlogs were invisible** to the first version, and showed only in whole cells, where earlier stalls had grown the pool to hundreds of links.
+
+| Backlog | Goodput before | Change | Goodput after |
+|---|---|---|---|
+| A full pool sent 40,000 slow reads on its links, and its queue stayed short | 34 and 139% | Unanswered attempts beyond 8,192 count as queued | 186% |
+| 360 links and the deferred reads waited up to 7 s for the mutex, and 1.5 million goroutines piled up | 11, 83 and 0% | Over 65,536 deferred reads for a quarter of the timeout limit them to 8,192 | 91 and 85% |

@@ -1,16 +1,22 @@
 package routing
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // The goroutine of a link takes the Reader's mutex for each reply, and a contended sync.Mutex is fair. If any number of callers
 // could wait for it, each reply would wait for all of them, and a backlog of callers would stop the replies.
 
-// maxDirectStartCount callers of StartRead may wait for the mutex. Further reads start as one burst.
-const maxDirectStartCount = 8
+const (
+	// maxDirectStartCount callers of StartRead may wait for the mutex. Further reads start as one burst.
+	maxDirectStartCount = 8
+	// maxStarvedDeferredCount bounds that burst while the client lacks the CPU time to start its reads.
+	maxStarvedDeferredCount = maxUnmeasuredLength / overloadLengthDivisor
+)
 
 // readIntake bounds the callers that compete with the links for the mutex of the Reader.
 type readIntake struct {
@@ -18,8 +24,31 @@ type readIntake struct {
 	// lastDeferred heads a list through Read.previousDeferred. Only a holder of the Reader's mutex empties it.
 	lastDeferred  atomic.Pointer[Read]
 	deferredCount atomic.Int64
+	// backlogStartedAt is when deferredCount last rose to maxStarvedDeferredCount.
+	backlogStartedAt atomic.Int64
+	// The index of starvedUntil is the bit length of a timeout.
+	starvedUntil [64]atomic.Int64
 	// The holder of cancelMutex is the only caller of CancelRead that waits for the mutex of the Reader.
 	cancelMutex sync.Mutex
+}
+
+func (i *readIntake) countDeferredRead(now instant) {
+	if i.deferredCount.Load() < maxStarvedDeferredCount {
+		i.backlogStartedAt.Store(int64(now))
+	}
+	i.deferredCount.Add(1)
+}
+
+// isStarved reports whether a new read is to be refused because callers keep the mutex from the deferred reads. The nodes'
+// queues do not show that, and the nodes may seem to be down. The state ends a timeout after its last refusal.
+func (i *readIntake) isStarved(timeout time.Duration, now instant) bool {
+	count, starvedUntil := i.deferredCount.Load(), &i.starvedUntil[bits.Len64(uint64(timeout))]
+	hasLongBacklog := count > maxUnmeasuredLength && now-instant(i.backlogStartedAt.Load()) > timeout/4
+	if count < maxStarvedDeferredCount || !hasLongBacklog && now >= instant(starvedUntil.Load()) {
+		return false
+	}
+	starvedUntil.Store(int64(now + timeout))
+	return true
 }
 
 // StartRead makes one call of read.HandleResult, possibly before it returns. It refuses the excess of an overload.
@@ -41,7 +70,7 @@ func (r *Reader) StartRead(read *Read) {
 }
 
 func (r *Reader) deferRead(read *Read, now instant) {
-	r.intake.deferredCount.Add(1)
+	r.intake.countDeferredRead(now)
 	read.deferredAt = now
 	var previous *Read
 	for isListed := false; !isListed; isListed = r.intake.lastDeferred.CompareAndSwap(previous, read) {

@@ -53,6 +53,7 @@ func (l *readLink) sendAttempt(a readAttempt, now instant) {
 	if l.pool.sentSinceReplyCount++; l.hasBatch() {
 		a.read.batchLink = l
 	}
+	l.pool.backlog.unansweredCount.Add(1)
 	l.attempts, l.unansweredSize = append(l.attempts, a), l.unansweredSize+a.size
 	l.outputMutex.Lock()
 	defer l.outputMutex.Unlock()
@@ -146,6 +147,7 @@ func (l *readLink) addReply(reply, refusal []byte) (isAttemptEnd bool, _ error) 
 		return false, nil
 	}
 	l.pool.answeredCount.Add(1)
+	l.pool.backlog.unansweredCount.Add(-1)
 	l.pool.lastAnsweredSentAt, l.pool.sentSinceReplyCount = max(l.pool.lastAnsweredSentAt, a.sentAt), 0
 	replies, refusal := l.takeReplies(), l.refusal
 	defer clear(replies)

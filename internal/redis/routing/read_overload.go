@@ -22,6 +22,8 @@ const (
 	maxRemovalGap = drainSampleDuration / 4
 	// maxUnmeasuredLength bounds a queue without samples. The callers of a longer one can starve the links, and so prevent samples.
 	maxUnmeasuredLength = 1 << 16
+	// The unanswered attempts beyond maxUsualUnansweredCount count as queued. The links of a full pool hold eight times as many.
+	maxUsualUnansweredCount = maxUnblockedLinkCount * maxLinkDepth
 	// overloadLengthDivisor shortens the queue while an overload lasts. The garbage collector scans the stack of each waiting caller.
 	overloadLengthDivisor = 8
 	// usualRateDecayDivisor is the number of maintenanceIntervals in which Node.usualReadRate falls to about a third.
@@ -46,6 +48,11 @@ type readBacklog struct {
 	interval atomic.Int64
 	// oldestQueuedAt is zero while the queue is empty.
 	length, oldestQueuedAt atomic.Int64
+	unansweredCount        atomic.Int64 // Of the attempts on links.
+}
+
+func (b *readBacklog) getLength() int64 {
+	return b.length.Load() + max(b.unansweredCount.Load()-maxUsualUnansweredCount, 0)
 }
 
 // recordArrival precedes the sending or queueing of a.
@@ -55,7 +62,7 @@ func (p *readPool) recordArrival(a readAttempt) {
 	// New reads alternate between a pool and its paired one. A long queue of the first may only be one of waiting reads.
 	admission := p.node.getReadAdmission(a.read)
 	last := admission.pool.Load()
-	if !a.read.mustWait && last != p && (last == nil || !last.identity.refusesWaitingReads || last.backlog.length.Load() <= p.backlog.length.Load()) {
+	if !a.read.mustWait && last != p && (last == nil || !last.identity.refusesWaitingReads || last.backlog.getLength() <= p.backlog.getLength()) {
 		admission.pool.Store(p)
 	}
 }
@@ -83,7 +90,8 @@ func (p *readPool) recordUsualRate(now instant) {
 			b, total := &pool.backlog, pool.answeredCount.Load()
 			arrivedCount, answeredCount = arrivedCount+b.arrivedCount, answeredCount+total-b.answeredTotal
 			b.arrivedCount, b.answeredTotal = 0, total
-			hasBacklog = hasBacklog || len(pool.waitingAttempts) > 0 && now-pool.waitingAttempts[0].queuedAt > maxRemovalGap
+			hasBacklog = hasBacklog || b.unansweredCount.Load() > maxUsualUnansweredCount ||
+				len(pool.waitingAttempts) > 0 && now-pool.waitingAttempts[0].queuedAt > maxRemovalGap
 		}
 	}
 	rate := p.node.usualReadRate.Load()
@@ -155,12 +163,15 @@ func (r *Reader) isExcessRead(read *Read, now instant) bool {
 	if target == nil || timeout <= 0 || read.Relay != nil || read.Group != 0 {
 		return false
 	}
+	if r.intake.isStarved(timeout, now) {
+		return true
+	}
 	admission := target.getReadAdmission(read)
 	p := admission.pool.Load()
 	if p == nil || p.reader != r {
 		return false
 	}
-	length, overload := p.backlog.length.Load()+r.intake.deferredCount.Load(), &admission.overloads[bits.Len64(uint64(timeout))]
+	length, overload := p.backlog.getLength()+r.intake.deferredCount.Load(), &admission.overloads[bits.Len64(uint64(timeout))]
 	if length <= maxLinkDepth {
 		return false
 	}

@@ -191,3 +191,49 @@ func TestQueueOfWaitingReadsRefusesNoOtherRead(t *testing.T) {
 	m.pool.recordArrival(readAttempt{read: &Read{readState: readState{mustWait: true}}})
 	require.False(t, m.pool.reader.isExcessRead(read, m.now))
 }
+
+func TestReadsOnDeepLinksCountAsBacklog(t *testing.T) {
+	const capacity = 10_000
+	m := newQueueModel(t)
+	m.runLoad(6*time.Second, 3*capacity, capacity)
+	m.runLoad(time.Second, 0, capacity)
+	require.Empty(t, m.pool.waitingAttempts)
+	read, l := m.newRead(0, protocol.AnswerTimeout), &readLink{pool: m.pool, connection: new(connection), leaveLoop: func() {}}
+	for range maxUsualUnansweredCount + capacity {
+		m.pool.reader.slotReadCounts.addReads(0, 1)
+		l.sendAttempt(readAttempt{read: read, commandCount: 1}, m.now)
+	}
+	require.True(t, m.pool.reader.isExcessRead(read, m.now))
+	m.pool.reader.unflushedLinks = nil
+	_, err := l.addReply([]byte("+OK\r\n"), nil)
+	require.NoError(t, err)
+	l.connection = nil
+	m.pool.removeLink(l, ErrClosed, m.now)
+	require.Zero(t, m.pool.backlog.unansweredCount.Load())
+}
+
+func TestReadsThatWaitLongForMutexAreBounded(t *testing.T) {
+	m := newQueueModel(t)
+	r := m.pool.reader
+	deferReads := func(count int) (refusedCount int) {
+		for range count {
+			if r.isExcessRead(m.newRead(0, protocol.AnswerTimeout), m.now) {
+				refusedCount++
+			} else {
+				r.intake.countDeferredRead(m.now)
+			}
+		}
+		return refusedCount
+	}
+	deferReads(1)
+	m.now += 3 * time.Second
+	require.Zero(t, deferReads(2*maxUnmeasuredLength), "a burst after a pause")
+	m.now += protocol.AnswerTimeout / 2
+	require.Equal(t, 1, deferReads(1))
+	require.False(t, r.isExcessRead(m.newRead(0, time.Minute), m.now), "a read with a longer timeout")
+	r.intake.deferredCount.Store(0)
+	require.Equal(t, 1, deferReads(maxStarvedDeferredCount+1))
+	r.intake.deferredCount.Store(0)
+	m.now += protocol.AnswerTimeout
+	require.Zero(t, deferReads(2*maxUnmeasuredLength))
+}

@@ -280,6 +280,7 @@ func (p *readPool) removeLink(l *readLink, cause error, now instant) {
 	l.discardReplies()
 	attempts := l.attempts
 	l.attempts = nil
+	p.backlog.unansweredCount.Add(-int64(len(attempts)))
 	for _, a := range attempts {
 		p.reader.failAttempt(a, p.node, cause, now)
 	}
