@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/redis/routing/routingtest"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 // slotModel passes the writes of slot 0 through the load accounting of a Writer, in simulated time.
@@ -103,4 +105,20 @@ func TestExcessWriteIsRefusedWithoutMutex(t *testing.T) {
 	defer s.entryMutex.Unlock()
 	require.NoError(t, <-startWrite(writer, ResendNever, Write{Slot: 1}).done, "a write of another slot")
 	require.NoError(t, <-startWrite(writer, ResendNever, Write{IsUrgent: true}).done, "an urgent write")
+}
+
+func TestSlowSuccessAddsNoAttemptToBacklogOfNode(t *testing.T) {
+	writer := startWriter(t, routingtest.StartCluster(t, replyWithNodeName, "a-0"), time.Hour)
+	writer.mutex.Lock()
+	defer writer.releaseMutex()
+	const waitingCount = 5
+	now, budget := readClock(), writer.getRetryBudget(new(Write))
+	budget.usedTokenCount, budget.refilledAt = maxRetryTokenCount, now
+	for range waitingCount {
+		require.False(t, writer.admitAttempt(&Write{retryAt: 1, state: writeFinished}, now)) // No attempt follows.
+	}
+	writer.recordSuccess(&writeAttempt{write: &Write{hasUsedToken: true}, sentAt: now - 2*maxAttemptDelay}, now)
+	startedCount := waitingCount - len(budget.waitingWrites[0])
+	require.LessOrEqual(t, startedCount, 1+tokensPerSuccess)
+	assert.LessOrEqual(knownissue.ExpectFailure(t, "write-backlog-outlasts-stall"), startedCount, 1, "attempts that replace the answered one")
 }
