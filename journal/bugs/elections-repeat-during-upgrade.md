@@ -9,5 +9,6 @@
 **Fix.** Below cluster version 10, a voter without that record is judged by the memory again. The lists of the other voters could name it too, but not if those are old as well.
 
 **Test.** `TestElectionsEndInPartialPartitionDuringUpgrade` removes the record from the messages of one voter, or of four. It failed before, and passes 200 seeds of each.
+The tester's script counted 214 and 180 elections before, and 75, 30, 60 and 28 after. The slowest write took 1.86 and 1.75 s before, and 1.36 to 1.45 s after; but 2.03 s in the first run, which had two CPUs for all five nodes.
 
 **Cost.** Two more fields for each range, until version 9 is no longer supported.
