@@ -12,7 +12,7 @@
 |---|---|
 | An argument of `CLIENT DEADLINE` | The previous release would refuse the deadline. It also refuses the new command, but that reply can be ignored |
 | An age instead of a time | It misses the wait behind a full socket, which follows the encoding |
-| The time before every write | Its conversion is a lower bound, so most writes would count as having waited, and a failover could fail them. It is sent after a wait of 10 ms, or behind 32 KiB of unanswered commands |
+| The time before every write | Its conversion is a lower bound, so most writes would count as having waited, and a failover could fail them. It is sent after a wait of 10 ms, or behind 32 KiB of unanswered commands. [Adopted since](renewal-delayed-on-way-to-node.md) |
 
 Two parts follow from it. A call takes a session that has been idle since half a second after its start, because the leader dates the start by that session's record.
 And the leader refuses neither for the id-key of `ONCE` nor a stored reply of it, so the Go client is also protected before cluster version 10, at upgraded nodes.

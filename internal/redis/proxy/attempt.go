@@ -35,7 +35,6 @@ type attempt struct {
 	followsPrefix bool
 	// followsStart is set until the reply to its CLIENT START, which follows that prefix.
 	followsStart bool
-	offset       int // The sentSize of its link before it.
 	// failure is set once the request has left its slot without a reply.
 	failure string
 }
@@ -64,13 +63,11 @@ func (l *link) sendAttempt(a *attempt) {
 }
 
 func (l *link) encodeAttempt(a *attempt) {
-	a.offset, l.sentSize = l.sentSize, l.sentSize+len(a.request.payload)
 	if a.isSent, a.sentAt, a.followsPrefix = true, time.Now(), a.request.call != nil; a.request.isWrite {
 		prefix := l.nodeClock.AppendDeadline(nil, a.writeDeadline)
 		if !l.identity.IsLowPriority {
-			prefix, a.followsStart = l.starts.AppendStart(prefix, &l.nodeClock, a.request.startedAt, a.offset-l.attempts[0].offset)
+			prefix, a.followsStart = l.starts.AppendStart(prefix, &l.nodeClock, a.request.startedAt)
 		}
-		l.sentSize += len(prefix)
 		l.output.enqueueBytes(prefix)
 	} else if a.followsPrefix {
 		l.output.enqueueBytes(l.node.AppendClockBound(nil))

@@ -53,7 +53,6 @@ type link struct {
 	unsentCount              int
 	nodeClock                routing.DeadlineClock
 	starts                   routing.StartReporter
-	sentSize                 int
 }
 
 func (l *link) recordProgress() { l.progressTime.Store(int64(time.Since(l.createdAt))) }

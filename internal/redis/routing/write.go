@@ -103,7 +103,6 @@ type writeAttempt struct {
 	Encoding
 	sentAt, deadline              instant
 	followsDeadline, followsStart bool
-	offset                        int // The sentSize of its link before it.
 }
 
 func (a *writeAttempt) isAwaited() bool { return a.write.attempt == a }

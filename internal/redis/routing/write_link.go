@@ -31,7 +31,6 @@ type writeLink struct {
 	// nodeDeadline is the argument of the last CLIENT DEADLINE.
 	nodeDeadline int64
 	starts       StartReporter
-	sentSize     int
 	// progressAt is the time of the last reply, or of the last attempt that found inFlight empty.
 	progressAt instant
 	// batchDueAt is when queue is to be sent, or zero if it is no batch.
@@ -159,18 +158,17 @@ func (l *writeLink) encodeAttempts(buffer []byte) []byte {
 			continue
 		}
 		a.sentAt, a.deadline = now, min(now+options.AttemptLifetime, a.write.getDeadline())
-		if a.offset, l.inFlight = l.sentSize+len(buffer), append(l.inFlight, a); len(l.inFlight) == 1 {
+		if l.inFlight = append(l.inFlight, a); len(l.inFlight) == 1 {
 			l.progressAt = now
 		}
 		if nodeDeadline := l.clock.convertDeadline(a.deadline); nodeDeadline != l.nodeDeadline {
 			a.followsDeadline, l.nodeDeadline = true, nodeDeadline
 			buffer = appendNodeDeadline(buffer, nodeDeadline)
 		}
-		buffer, a.followsStart = l.starts.AppendStart(buffer, &l.clock, a.write.RenewalStart, a.offset-l.inFlight[0].offset)
+		buffer, a.followsStart = l.starts.AppendStart(buffer, &l.clock, a.write.RenewalStart)
 		buffer, a.Encoding = a.write.Operation.AppendAttempt(buffer, a.write.mayHaveRun)
 		a.write.isDeduplicated = a.ResendRule.isDeduplicated()
 	}
-	l.sentSize += len(buffer)
 	return buffer
 }
 
