@@ -18,6 +18,7 @@
 | [`voter-returns-as-another-fails`](bugs/voter-returns-as-another-fails.md) | `TestWritesResumeIfVoterReturnsAsAnotherIsCutOff` | No attempt |  |
 | [`write-overload-of-slow-links`](bugs/slow-link-collapse.md) | `TestNewLeaderSendsALargeEntryOnce`, `TestOneSlowLinkSlowsOnlyBulkWrites`, `TestWritesBeyondASlowUplinkAreRefused` | Attempt failed | Partly fixed. Counting the feed's lag halved the uncertain writes |
 | [`forwarded-reads-keep-node-excluded`](bugs/forwarded-reads-keep-node-excluded.md) | `TestExcludedNodeCatchesUpOnLinkWithLittleSpareBandwidth` | Attempt failed | Partly fixed. An equal split failed more reads on a link that is too slow |
+| [`logged-reads-exceed-memory-limit`](bugs/logged-reads-exceed-memory-limit.md) | `TestOriginCountsTheRepliesOfLoggedReads` | No attempt | The test shows only the traced part of the cause |
 | [`node-knows-no-current-peer`](bugs/absent-node-never-rejoins.md) | `TestNodeRejoinsAfterEveryPeerWasReplaced` | Attempt failed |  |
 | [`abandoned-epoch-at-old-release`](bugs/lossless-recovery-not-repeatable.md) | `TestAbandonedEpochWithoutAncestryStopsNoRange` | No fix possible |  |
 | [`restored-short-lease-period`](bugs/outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible | Fixed for copies of files |

@@ -48,6 +48,7 @@ These were tried on later builds:
 - The `recover` of ef148fdb leaves a partly upgraded cluster down. `recover --destroyed` refuses if no voter is left and the operator's clock is over 5 s wrong.
 - A Go client with only `Addresses` was paused for seconds during a test, and `FollowChanges` then failed with "no node has reported the cluster's admin addresses" (seen once). By reading, a first survey that times out is repeated only after a minute.
 - One of 14 overloaded bulk loads got a single `TRYAGAIN`.
+- Cross-slot `MGET`s of 13.5 MB collapse instead of queueing. In 8 s, 474 succeeded with 1 connection, 227 with 4, 130 with 10, and 0 of 714 with 300 (one run each). `limitReply` charges each part separately, so every command holds some parts and loses another.
 - By reading, a large cached read that waits for its permit blocks its connection's other commands, so that writes of other slots can time out.
 - A follower learns of a new keyspace 2 s late. `node replace` under the same name drops a certificate's extra hosts. Commands and imports read a password file only once.
 - The dictionary's sampler takes up to 2 MiB for each shard and keyspace, the cache of plain values 4 MiB, and repaired records 1 MiB, whatever `memory_limit` is.

@@ -127,3 +127,31 @@ func TestLeaderLimitsUnforeseenLargeEntries(t *testing.T) {
 		require.NotContains(t, *reply, "UNCERTAIN")
 	}
 }
+
+// The origin has the value, so it could foresee the size of the replies.
+func TestOriginCountsTheRepliesOfLoggedReads(t *testing.T) {
+	c := newTestCluster(t)
+	c.runFor(time.Second)
+	origin, value := c.nodes[testVoterCount], make([]byte, expandedValueSize)
+	require.Equal(t, command.ReplyOK, c.awaitReply(origin.submitSet(value)))
+	origin.engine.options.MemoryBytes = expansionMemoryBytes
+	read, err := command.Parse(2, bytes.Fields([]byte("GET card")))
+	require.NoError(t, err)
+	logged, err := command.NewLoggedRead(read)
+	require.NoError(t, err)
+	var replies []*string
+	for range expandingWriteCount {
+		replies = append(replies, origin.submitRequest(logged))
+	}
+	acceptedBytes := 0
+	for _, reply := range replies {
+		if !strings.HasPrefix(*reply, "-TRYAGAIN too many commands") {
+			acceptedBytes += expandedValueSize
+		}
+	}
+	require.True(t, bytes.Equal(command.AppendBulk(nil, string(value)), logged.ConvertReply([]byte(c.awaitReply(replies[0])))))
+	if acceptedBytes >= expansionMemoryBytes {
+		require.Equal(t, expandingWriteCount*expandedValueSize, acceptedBytes, "a logged read counts as small")
+	}
+	assert.Less(knownissue.ExpectFailure(t, "logged-reads-exceed-memory-limit"), acceptedBytes, expansionMemoryBytes)
+}
