@@ -47,3 +47,6 @@ With both changed, two runs refused 11,000 and 13,000 there. The previous client
 |---|---|---|---|
 | A full pool sent 40,000 slow reads on its links, and its queue stayed short | 34 and 139% | Unanswered attempts beyond 8,192 count as queued | 186% |
 | 360 links and the deferred reads waited up to 7 s for the mutex, and 1.5 million goroutines piled up | 11, 83 and 0% | Over 65,536 deferred reads for a quarter of the timeout limit them to 8,192 | 91 and 85% |
+
+**A regression,** which a tester found: each refusal prolonged the lower limit. So after one overload, or an outage of 6 s, bursts at 10% of the capacity lost up to a third of their reads for as long as they recurred.
+A drained queue now ends the overload (`TestBurstsDoNotProlongOverload`).

@@ -40,7 +40,7 @@ func (i *readIntake) countDeferredRead(now instant) {
 }
 
 // isStarved reports whether a new read is to be refused because callers keep the mutex from the deferred reads. The nodes'
-// queues do not show that, and the nodes may seem to be down. The state ends a timeout after its last refusal.
+// queues do not show that, and the nodes may seem to be down. The state ends as a lasting overload does.
 func (i *readIntake) isStarved(timeout time.Duration, now instant) bool {
 	count, starvedUntil := i.deferredCount.Load(), &i.starvedUntil[bits.Len64(uint64(timeout))]
 	hasLongBacklog := count > maxUnmeasuredLength && now-instant(i.backlogStartedAt.Load()) > timeout/4

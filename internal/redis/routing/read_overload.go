@@ -146,7 +146,7 @@ type readAdmission struct {
 	// pool has the queue that they join.
 	pool atomic.Pointer[readPool]
 	// The index of overloads is the bit length of a timeout. An overload is lasting from a refusal that follows the first
-	// by a quarter of it, until none has occurred for a whole one. maxLength applies during that time.
+	// by a quarter of it, until the queue has drained or none has occurred for a whole one. maxLength applies during that time.
 	overloads [64]struct{ startedAt, endsAt, maxLength atomic.Int64 }
 }
 
@@ -163,17 +163,20 @@ func (r *Reader) isExcessRead(read *Read, now instant) bool {
 	if target == nil || timeout <= 0 || read.Relay != nil || read.Group != 0 {
 		return false
 	}
-	if r.intake.isStarved(timeout, now) {
-		return true
-	}
 	admission := target.getReadAdmission(read)
 	p := admission.pool.Load()
 	if p == nil || p.reader != r {
+		return r.intake.isStarved(timeout, now)
+	}
+	index := bits.Len64(uint64(timeout))
+	length, overload := p.backlog.getLength()+r.intake.deferredCount.Load(), &admission.overloads[index]
+	if length <= maxLinkDepth { // There is spare capacity. If the lower limits remained, bursts would prolong them indefinitely.
+		clearInstant(&overload.endsAt)
+		clearInstant(&r.intake.starvedUntil[index])
 		return false
 	}
-	length, overload := p.backlog.getLength()+r.intake.deferredCount.Load(), &admission.overloads[bits.Len64(uint64(timeout))]
-	if length <= maxLinkDepth {
-		return false
+	if r.intake.isStarved(timeout, now) {
+		return true
 	}
 	maxLength, isLasting := overload.maxLength.Load(), now < instant(overload.endsAt.Load())
 	if !isLasting {
@@ -194,6 +197,13 @@ func (r *Reader) isExcessRead(read *Read, now instant) bool {
 		overload.endsAt.Store(int64(now + timeout))
 	}
 	return true
+}
+
+// clearInstant avoids a write to a shared cache line by each read.
+func clearInstant(value *atomic.Int64) {
+	if value.Load() != 0 {
+		value.Store(0)
+	}
 }
 
 // getMaxQueueLength returns the length beyond which the queue shows an overload to a read with timeout. It needs no mutex.

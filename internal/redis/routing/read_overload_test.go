@@ -3,6 +3,7 @@ package routing
 import (
 	"context"
 	"fmt"
+	"math/bits"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -236,4 +237,17 @@ func TestReadsThatWaitLongForMutexAreBounded(t *testing.T) {
 	r.intake.deferredCount.Store(0)
 	m.now += protocol.AnswerTimeout
 	require.Zero(t, deferReads(2*maxUnmeasuredLength))
+}
+
+func TestBurstsDoNotProlongOverload(t *testing.T) {
+	const capacity = 20_000
+	m := newQueueModel(t)
+	m.runLoad(6*time.Second, 3*capacity, capacity)
+	m.pool.reader.intake.starvedUntil[bits.Len64(uint64(protocol.AnswerTimeout))].Store(int64(m.now + protocol.AnswerTimeout))
+	for range 3 {
+		m.runLoad(time.Second, 0, capacity)
+		require.Zero(t, m.runLoad(modelStep, 100*capacity*3/4, capacity).refusedCount)
+	}
+	m.pool.reader.intake.deferredCount.Store(maxStarvedDeferredCount)
+	require.False(t, m.pool.reader.intake.isStarved(protocol.AnswerTimeout, m.now))
 }
