@@ -33,4 +33,7 @@ Eight plain connections, four of them through the proxy, sent `PEXPIRE` 1.4 s ea
 - A range that deletes unsealed keys, as without scheduled visibility, stores its metadata up to four times a second.
 - A leader that lacks expirations now also refuses writes of existing keys that may have been written during the wait. Without a deduplication record to date the wait, as through the proxy, that is any key. In exchange, a leader that has them no longer refuses keys that a client has deleted.
 
+**A regression,** which an independent tester (a model) found before the release. After most voters' clocks had been an hour ahead, the recorded deadlines and the stored bound lay in the future.
+A pipelined `INCR` and `EXPIRE` was then refused for 20 of 20 keys, also after restarts. A time over 2 s ahead of the voters' now counts as the present (`TestExpirationHistoryDropsTimesOfClocksThatWereAhead`).
+
 **Limits.** A plain `SET` loads no record, so its entry names no expiration; it would have replaced an unexpired key too. A leader of `ef148fdb` names only the deletions.

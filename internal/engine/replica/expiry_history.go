@@ -52,9 +52,26 @@ func (h *expirationHistory) dropGeneration(now clock.Instant) {
 	h.droppedUntil, h.previousUntil = h.previousUntil, h.recordedUntil
 }
 
-func (h *expirationHistory) dropOldExpirations(now clock.Instant) {
-	if now.Sub(h.expirations.rotatedAt) >= protocol.MaxCallDuration {
-		h.dropGeneration(now)
+func (h *expirationHistory) dropOldExpirations(e *Engine) {
+	if e.clock.now.Sub(h.expirations.rotatedAt) >= protocol.MaxCallDuration {
+		h.dropGeneration(e.clock.now)
+	}
+	h.dropFutureExpirations(e)
+}
+
+// correctFutureBound returns bound, or the present if only clocks that have since been stepped back can have reached bound. With
+// correct clocks, a bound leads by at most SealLimit and its rounding.
+func (e *Engine) correctFutureBound(bound int64) int64 {
+	if now := convertToUnixMilliseconds(e.clock.expiryTime.Latest); bound > now+2*rangelog.SealLimit.Milliseconds() {
+		return now
+	}
+	return bound
+}
+
+// dropFutureExpirations keeps the keys that wrong clocks have expired early from making timely writes look late.
+func (h *expirationHistory) dropFutureExpirations(e *Engine) {
+	if until := e.correctFutureBound(h.recordedUntil); until != h.recordedUntil {
+		*h = expirationHistory{droppedUntil: until, previousUntil: until, recordedUntil: until}
 	}
 }
 
@@ -80,7 +97,10 @@ func (r *replica) resetExpirationHistory() {
 	}
 }
 
-// getHistoryStart returns the time after which the history has every expiration that the range's log has replaced.
-func (r *replica) getHistoryStart() int64 {
-	return max(r.expiry.unrecordedUntil, r.engine.maintenance.expiry.history.droppedUntil)
+// updateHistoryStart returns the time after which the history has every expiration that the range's log has replaced.
+func (r *replica) updateHistoryStart() int64 {
+	e, history := r.engine, &r.engine.maintenance.expiry.history
+	history.dropFutureExpirations(e)
+	r.expiry.unrecordedUntil = e.correctFutureBound(r.expiry.unrecordedUntil)
+	return max(r.expiry.unrecordedUntil, history.droppedUntil)
 }

@@ -22,11 +22,11 @@ func (v *voter) refuseLateRenewal(p *proposal, records []storage.Record, now clo
 	if p.request.Priority == command.LowPriority || !p.request.IsConditionalWrite() {
 		return
 	}
-	first := getFirstProtectedTime(p.Arrival) - p.Submission.WaitTime.Milliseconds()
+	first, historyStart := getFirstProtectedTime(p.Arrival)-p.Submission.WaitTime.Milliseconds(), v.replica.updateHistoryStart()
 	for index, key := range p.request.Keys {
 		record := &records[index]
 		replaced := v.replica.engine.maintenance.expiry.history.findExpirationSince(key, first)
-		mayBeReplaced := replaced.expiresAt != 0 || first <= v.replica.getHistoryStart() && record.Version > v.findIndexBefore(first, p, records)
+		mayBeReplaced := replaced.expiresAt != 0 || first <= historyStart && record.Version > v.findIndexBefore(first, p, records)
 		var isRefused bool
 		if p.Submission.WaitTime == 0 {
 			isRefused = v.isOvertakenRenewal(p, replaced, record, now) || mayBeReplaced && changesLifetime(outcome, key, record)

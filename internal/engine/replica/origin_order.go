@@ -172,7 +172,7 @@ func (p *peer) hasReceivedPredecessor(process rangelog.ProcessID, sequence, olde
 // pruneWriteHistory drops what this node has recorded of writes that no later one can meet.
 func (e *Engine) pruneWriteHistory() {
 	e.origin.forwardRefusals.dropOldEntries(e.clock.now)
-	e.maintenance.expiry.history.dropOldExpirations(e.clock.now)
+	e.maintenance.expiry.history.dropOldExpirations(e)
 	e.origin.refusedIndexes.dropOldEntries(e.clock.now)
 	e.origin.scriptExpansions.dropOldEntries(e.clock.now)
 	maps.DeleteFunc(e.origin.uncertainWrites, func(_ orderScope, write uncertainWrite) bool { return e.getRunningTime() > write.until })

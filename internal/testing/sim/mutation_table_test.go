@@ -229,7 +229,7 @@ var mutations = []mutation{
 	{"r10-full-history-counts-as-complete", "engine/replica/expiry_history.go", "= h.previousUntil, h.recordedUntil", "= 0, h.recordedUntil"},
 	{"r10-restarted-history-counts-as-complete", "engine/replica/expiry_history.go", "max(r.expiry.unrecordedUntil, ", "max(0, "},
 	{"r10-unsealed-bound-not-stored", "engine/replica/state_writer.go", " || raisesBound {", " || raisesBound && false {"},
-	{"r10-complete-history-is-suspected", "engine/replica/expiry_late_renewal.go", "first <= v.replica.getHistoryStart() && ", ""},
+	{"r10-complete-history-is-suspected", "engine/replica/expiry_late_renewal.go", "first <= historyStart && ", "historyStart >= 0 && "},
 	{"r10-renewal-in-transit-extends-recreated-key", "engine/replica/expiry_late_renewal.go", " || mayBeReplaced && changesLifetime(outcome, key, record)", ""},
 	{"r10-new-leader-refuses-absent-key", "engine/replica/expiry_late_renewal.go", " && record.Version > v.findIndexBefore(first, p, records)", ""},
 	{"r10-removed-record-hides-deleted-key", "engine/replica/expiry_late_renewal.go", "case records[len(p.request.Keys)].Exists:", "case true:"},
