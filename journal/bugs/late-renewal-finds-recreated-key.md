@@ -32,6 +32,8 @@ Eight plain connections, four of them through the proxy, sent `PEXPIRE` 1.4 s ea
 - Each voter, not only the leader, inserts into a map for each expired key: 0.21 µs and 106 allocated bytes, in a microbenchmark at the limit for 1 GiB. That limit is unchanged.
 - A range that deletes unsealed keys, as without scheduled visibility, stores its metadata up to four times a second.
 - A leader that lacks expirations now also refuses writes of existing keys that may have been written during the wait. Without a deduplication record to date the wait, as through the proxy, that is any key. In exchange, a leader that has them no longer refuses keys that a client has deleted.
+  An independent tester (a model) measured that at a `memory_limit` of 256 MiB, with 100,000 expirations during 6.5 s of packet loss: 8 of 8 increments of busy counters without a TTL ended uncertain, against none before (two runs).
+  With 1 GiB and 150,000 expirations, all succeeded.
 
 **A regression,** which an independent tester (a model) found before the release. After most voters' clocks had been an hour ahead, the recorded deadlines and the stored bound lay in the future.
 A pipelined `INCR` and `EXPIRE` was then refused for 20 of 20 keys, also after restarts. A time over 2 s ahead of the voters' now counts as the present (`TestExpirationHistoryDropsTimesOfClocksThatWereAhead`).
