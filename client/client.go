@@ -77,6 +77,7 @@ type Client struct {
 	requiresOnce  atomic.Bool
 	recordSupport recordSupport
 	sessions      sessionPool
+	refusalDelay  refusalDelay
 	readCalls     sync.Pool // Of *readCall.
 	specsByName   sync.Map  // Of commandSpec.
 }

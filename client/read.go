@@ -60,6 +60,7 @@ func (c *Client) runReadCall(ctx context.Context, call *readCall) error {
 	c.reader.StartRead(&call.Read)
 	select {
 	case err := <-call.done:
+		c.refusalDelay.delayIfExcess(ctx, err)
 		return err
 	case <-ctx.Done():
 		if time.Now().Before(call.Deadline) { // Otherwise the Reader's timer ends it, together with the others that are due.

@@ -95,6 +95,7 @@ func (c *Client) runWrite(ctx context.Context, commands []Command, form writeFor
 	var err error
 	select {
 	case err = <-call.done:
+		c.refusalDelay.delayIfExcess(ctx, err)
 	case <-ctx.Done():
 		c.writer.StopWrite(&call.Write, ctx.Err())
 		err = <-call.done

@@ -50,3 +50,7 @@ With both changed, two runs refused 11,000 and 13,000 there. The previous client
 
 **A regression,** which a tester found: each refusal prolonged the lower limit. So after one overload, or an outage of 6 s, bursts at 10% of the capacity lost up to a third of their reads for as long as they recurred.
 A drained queue now ends the overload (`TestBurstsDoNotProlongOverload`).
+
+**A second regression,** from the same tester: a refusal never blocked. So 10,000 workers that repeated their reads at once got 850,000 refusals a second, and starved the links. After a pause of the nodes, 0 to 6 reads a second succeeded, and calls ended 6 s late.
+A refused call now sleeps for 10 µs for each such call in progress (`TestRefusalDelayGrowsWithRefusedCalls`). That load then had 80,000 to 175,000 successes a second, against 3,000 to 8,000 before all these changes.
+Such workers also kept the queue from draining, and so the lower limit in force. It now ends after four timeouts (`TestRepeatedReadsOfFixedCallersDoNotProlongOverload`).

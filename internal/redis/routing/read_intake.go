@@ -40,22 +40,20 @@ func (i *readIntake) countDeferredRead(now instant) {
 }
 
 // isStarved reports whether a new read is to be refused because callers keep the mutex from the deferred reads. The nodes'
-// queues do not show that, and the nodes may seem to be down. The state ends as a lasting overload does.
+// queues do not show that, and the nodes may seem to be down. The state lasts for a timeout, or until the node's queue has drained.
 func (i *readIntake) isStarved(timeout time.Duration, now instant) bool {
 	count, starvedUntil := i.deferredCount.Load(), &i.starvedUntil[bits.Len64(uint64(timeout))]
-	hasLongBacklog := count > maxUnmeasuredLength && now-instant(i.backlogStartedAt.Load()) > timeout/4
-	if count < maxStarvedDeferredCount || !hasLongBacklog && now >= instant(starvedUntil.Load()) {
-		return false
+	if count > maxUnmeasuredLength && now-instant(i.backlogStartedAt.Load()) > timeout/4 {
+		starvedUntil.Store(int64(now + timeout))
 	}
-	starvedUntil.Store(int64(now + timeout))
-	return true
+	return count >= maxStarvedDeferredCount && now < instant(starvedUntil.Load())
 }
 
 // StartRead makes one call of read.HandleResult, possibly before it returns. It refuses the excess of an overload.
 func (r *Reader) StartRead(read *Read) {
 	now := readClock()
 	if r.isExcessRead(read, now) {
-		read.HandleResult(nil, errReadBacklog)
+		read.HandleResult(nil, ErrReadBacklog)
 		return
 	}
 	if r.intake.directStartCount.Add(1) > maxDirectStartCount && read.Group == 0 { // A Group keeps the order of its starts.

@@ -26,11 +26,15 @@ const (
 	maxUsualUnansweredCount = maxUnblockedLinkCount * maxLinkDepth
 	// overloadLengthDivisor shortens the queue while an overload lasts. The garbage collector scans the stack of each waiting caller.
 	overloadLengthDivisor = 8
+	// After maxOverloadTimeoutCount timeouts an overload must show again. Refused callers that repeat their reads would otherwise
+	// prolong it, even if the full queue could hold them all.
+	maxOverloadTimeoutCount = 4
 	// usualRateDecayDivisor is the number of maintenanceIntervals in which Node.usualReadRate falls to about a third.
 	usualRateDecayDivisor = 32
 )
 
-var errReadBacklog = fmt.Errorf("%w: %w", ErrRefused,
+// ErrReadBacklog is the result of an excess read, before StartRead returns. A caller that repeats it must block first.
+var ErrReadBacklog = fmt.Errorf("%w: %w", ErrRefused,
 	protocol.Error("TRYAGAIN the client has not sent the read, because more reads arrive than it and the node can answer"))
 
 // readBacklog describes the queue of a pool since it was last empty.
@@ -146,7 +150,7 @@ type readAdmission struct {
 	// pool has the queue that they join.
 	pool atomic.Pointer[readPool]
 	// The index of overloads is the bit length of a timeout. An overload is lasting from a refusal that follows the first
-	// by a quarter of it, until the queue has drained or none has occurred for a whole one. maxLength applies during that time.
+	// by a quarter of it, until the queue has drained, or for maxOverloadTimeoutCount timeouts. maxLength applies during that time.
 	overloads [64]struct{ startedAt, endsAt, maxLength atomic.Int64 }
 }
 
@@ -189,12 +193,11 @@ func (r *Reader) isExcessRead(read *Read, now instant) bool {
 	}
 	switch age := now - instant(overload.startedAt.Load()); {
 	case isLasting:
-		overload.endsAt.Store(int64(now + timeout))
 	case age > timeout/2:
 		overload.startedAt.Store(int64(now))
 	case age >= timeout/4:
 		overload.maxLength.Store(maxLength / overloadLengthDivisor)
-		overload.endsAt.Store(int64(now + timeout))
+		overload.endsAt.Store(int64(now + maxOverloadTimeoutCount*min(timeout, time.Minute)))
 	}
 	return true
 }

@@ -251,3 +251,17 @@ func TestBurstsDoNotProlongOverload(t *testing.T) {
 	m.pool.reader.intake.deferredCount.Store(maxStarvedDeferredCount)
 	require.False(t, m.pool.reader.intake.isStarved(protocol.AnswerTimeout, m.now))
 }
+
+func TestRepeatedReadsOfFixedCallersDoNotProlongOverload(t *testing.T) {
+	const capacity, callerCount = 5000, 5000
+	m := newQueueModel(t)
+	m.runLoad(6*time.Second, 3*capacity, capacity)
+	repeatReads := func(duration time.Duration) (refusedCount int) {
+		for range duration / modelStep {
+			refusedCount += m.runLoad(modelStep, 100*min(callerCount-len(m.pool.waitingAttempts), 100), capacity).refusedCount
+		}
+		return refusedCount
+	}
+	require.Positive(t, repeatReads(maxOverloadTimeoutCount*protocol.AnswerTimeout))
+	require.Zero(t, repeatReads(time.Second))
+}

@@ -24,7 +24,8 @@ const (
 	peakRateDecayDivisor = 16
 )
 
-var errWriteBacklog = fmt.Errorf("%w: %w", ErrRefused,
+// ErrWriteBacklog is the result of an excess write, before StartWrite returns. A caller that repeats it must block first.
+var ErrWriteBacklog = fmt.Errorf("%w: %w", ErrRefused,
 	protocol.Error("TRYAGAIN the client has not sent the write, because far more writes of its slot arrive than succeed"))
 
 // slotLoad exists while a slot has over maxFreeWriteCount unfinished writes.

@@ -70,7 +70,7 @@ func NewWriter(router *Router, options WriterOptions) *Writer {
 func (w *Writer) StartWrite(write *Write) {
 	if !w.acquireMutexForNewWrite(write) {
 		write.state = writeFinished
-		write.Operation.Finish(errWriteBacklog)
+		write.Operation.Finish(ErrWriteBacklog)
 		return
 	}
 	if w.isClosed {
