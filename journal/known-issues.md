@@ -31,6 +31,7 @@
 |---|---|---|---|
 | [`overload-delays-urgent-writes`](admission-queue.md#the-latency-of-urgent-writes) | `TestOverloadDelaysNoUrgentWrite`, `TestHotSlotFailsNoUrgentWriteAtALaggingHolder` | Attempt failed |  |
 | [`refusals-lower-goodput`](request-matrix.md#what-stands-in-the-way) | `TestOverloadKeepsGoodput` | Argued only | Early refusals raised one cell from 38 to 93% |
+| [`read-overload-delays-other-keys`](bugs/read-overload-collapses-go-client.md) | `TestReadOfOtherSlotPassesBacklogOfHotSlot` | No attempt | The collapse of the goodput is fixed, unless the callers saturate the CPUs |
 | [`write-backlog-outlasts-stall`](bugs/write-backlog-outlasts-stall.md) | `TestSlowSuccessAddsNoAttemptToBacklogOfNode` | Argued only | The test shows only why new writes wait |
 | [`full-index-refuses-overwrites`](bugs/full-index-refuses-overwrites.md) | `TestFullIndexRefusesNoOverwrite` | Attempt failed |  |
 | [`first-large-scripts-get-uncertain`](bugs/expanding-scripts-overload-voters.md#what-remains) | `TestFirstCallsOfALargeScriptGetNoUncertainReply`, `TestOriginLimitsScriptsThatWriteLargeValues` | Attempt failed | It limited such writes on every network |

@@ -47,6 +47,7 @@ These were tried on later builds:
 - A site that reaches only one voter once got `CLUSTERDOWN` for about 7 s after a voter's restart. A new run found [a lasting outage of such sites with two copies](bugs/isolated-copies-forward-to-each-other.md), and otherwise only 0.5 s.
 - The `recover` of ef148fdb leaves a partly upgraded cluster down. `recover --destroyed` refuses if no voter is left and the operator's clock is over 5 s wrong.
 - A Go client with only `Addresses` was paused for seconds during a test, and `FollowChanges` then failed with "no node has reported the cluster's admin addresses" (seen once). By reading, a first survey that times out is repeated only after a minute.
+- With all nodes paused and 60,000 reads a second, canceled reads of the Go client returned up to 4.8 s late, against 0.1 s for those with deadlines (one run). Cancellations take the Reader's mutex one at a time.
 - One of 14 overloaded bulk loads got a single `TRYAGAIN`.
 - Cross-slot `MGET`s of 13.5 MB collapse instead of queueing. In 8 s, 474 succeeded with 1 connection, 227 with 4, 130 with 10, and 0 of 714 with 300 (one run each). `limitReply` charges each part separately, so every command holds some parts and loses another.
 - By reading, a large cached read that waits for its permit blocks its connection's other commands, so that writes of other slots can time out.

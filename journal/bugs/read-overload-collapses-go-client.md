@@ -54,3 +54,13 @@ A drained queue now ends the overload (`TestBurstsDoNotProlongOverload`).
 **A second regression,** from the same tester: a refusal never blocked. So 10,000 workers that repeated their reads at once got 850,000 refusals a second, and starved the links. After a pause of the nodes, 0 to 6 reads a second succeeded, and calls ended 6 s late.
 A refused call now sleeps for 10 µs for each such call in progress (`TestRefusalDelayGrowsWithRefusedCalls`). That load then had 80,000 to 175,000 successes a second, against 3,000 to 8,000 before all these changes.
 Such workers also kept the queue from draining, and so the lower limit in force. It now ends after four timeouts (`TestRepeatedReadsOfFixedCallersDoNotProlongOverload`).
+
+**Still open,** as `read-overload-delays-other-keys`. A hot key's excess is refused, but the other reads wait in the same queue, which holds up to 4 s of work in the first seconds. A second queue for them was not built.
+And refusals need the caller's CPU time too. The fix raised the capacities that the ramp finds, and so the overloads. These runs had only the overload phase, before the second regression's fix:
+
+| Cell | Earlier capacity | Goodput at three times that, % | New capacity | Goodput at three times that, % |
+|---|---|---|---|---|
+| `reads/client/many` | 24,807 | 118 | 34,000 | 92 |
+| `reads/client/one` | 47,153 | 130 | 76,000 | 30 |
+| `read-scripts/client/many` | 44,455 | 165 | 60,000 | 111 |
+| `read-scripts/client/one` | 64,568 | 96 | 82,000 | 60 |

@@ -186,7 +186,7 @@ func (r *Reader) isExcessRead(read *Read, now instant) bool {
 	if !isLasting {
 		maxLength = p.getMaxQueueLength(timeout, now)
 	}
-	// A slot with under half of the mean number of reads is exempt, so a hot key fails only its own reads.
+	// A slot with under half of the mean number of reads is exempt, so a hot key gets only its own reads refused.
 	counts := &r.slotReadCounts
 	if length <= maxLength || 2*int64(counts.getCounter(read.Slot).Load())*int64(counts.busySlotCount.Load()) < length {
 		return false

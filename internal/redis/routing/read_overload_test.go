@@ -4,14 +4,17 @@ import (
 	"context"
 	"fmt"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/routing/routingtest"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 func TestFewCallersWaitForMutexOfReader(t *testing.T) {
@@ -264,4 +267,22 @@ func TestRepeatedReadsOfFixedCallersDoNotProlongOverload(t *testing.T) {
 	}
 	require.Positive(t, repeatReads(maxOverloadTimeoutCount*protocol.AnswerTimeout))
 	require.Zero(t, repeatReads(time.Second))
+}
+
+func TestReadOfOtherSlotPassesBacklogOfHotSlot(t *testing.T) {
+	const now, hotReadCount, otherSlot = time.Hour, 1000, Slot(1)
+	pool := newUnconnectedPool(0)
+	pool.node.site = new(site)
+	for _, slot := range append(make([]Slot, hotReadCount), otherSlot) {
+		read := &Read{Slot: slot, Deadline: clockOrigin.Add(now + protocol.AnswerTimeout), readState: readState{isActive: true, hash: uint64(slot), startedAt: now}}
+		pool.reader.slotReadCounts.addReads(slot, 1)
+		pool.waitingAttempts = append(pool.waitingAttempts, readAttempt{read: read, hash: read.hash, queuedAt: now})
+	}
+	free := &readLink{pool: pool, connection: new(connection)}
+	pool.releaseLink(free, now)
+	require.NotEmpty(t, free.attempts)
+	hasOtherSlot := func(a readAttempt) bool { return a.read.Slot == otherSlot }
+	isSent := slices.ContainsFunc(free.attempts, hasOtherSlot)
+	require.NotEqual(t, isSent, slices.ContainsFunc(pool.waitingAttempts, hasOtherSlot), "the read is either sent or queued")
+	assert.True(knownissue.ExpectFailure(t, "read-overload-delays-other-keys"), isSent, "the read of the other slot is sent first")
 }
