@@ -290,3 +290,8 @@ Another 384 writes failed outside these intervals, all but three at Lagos and Lo
 | paris | 0.62 | 29.2 | 8.19 | 1.79 | 0 | 74 | 4 |
 | nairobi | 0.90 | 22.3 | 10.2 | 3.07 | 0 | 82 | 11 |
 | sao-paulo | 0.50 | 16.1 | 8.96 | 3.14 | 0 | 90 | 21 |
+
+## After the fixes for overload
+
+Admission, exclusion, parity and the Go client's queue of reads all changed after the last table. Each reacts to starved machines, which only the peak has shown in numbers.
+Do those changes fail more requests there, or fewer? The cluster is the same, and the two releases again take turns.
