@@ -295,3 +295,70 @@ Another 384 writes failed outside these intervals, all but three at Lagos and Lo
 
 Admission, exclusion, parity and the Go client's queue of reads all changed after the last table. Each reacts to starved machines, which only the peak has shown in numbers.
 Do those changes fail more requests there, or fewer? The cluster is the same, and the two releases again take turns.
+
+These runs of `40651f0c` held 880 cores for 19 minutes. The method is that of the last runs, with 25 s in each turn, and `upgrade finish` before the last. No machine was discarded. A paced preload of 72,000 writes a second took 145 s.
+
+| In the order of the runs, times in ms | `ef148fdb` | New | `ef148fdb` | New | `ef148fdb` | New |
+|---|---|---|---|---|---|---|
+| Failed checks, in percent | 1.00 | 0.27 | 0.001 | 0.42 | 0.74 | 0.69 |
+| Sites with a failed check | 4 | 2 | 1 | 1 | 1 | 1 |
+| Failed writes, in percent | 0.15 | 0.02 | 0.005 | 0.03 | 0.21 | 0.06 |
+| Check p50 at the median site | 1.2 | 0.79 | 0.87 | 0.71 | 0.99 | 0.91 |
+| Check p99 at the best site | 5.2 | 3.4 | 5.4 | 3.7 | 4.9 | 5.5 |
+| Check p99 at the median site | 15 | 9.9 | 12 | 7.8 | 15 | 12 |
+| Control p99 at the median site | 12 | 7.6 | 9.6 | 6.4 | 12 | 10.0 |
+| Sites within the limit | 19 | 24 | 22 | 27 | 22 | 22 |
+| Write p50 | 844 | 754 | 696 | 664 | 737 | 721 |
+| Cores of all nodes | 290 | 252 | 275 | 236 | 274 | 238 |
+| Highest steal, in percent | 45 | 40 | 33 | 44 | 46 | 51 |
+
+No history had a violation, and all keys were read back right at the end. These hosts were less busy than the last ones, so only the columns of this table compare. The new code takes 13% fewer cores, and its median site is faster in each pair.
+Its failures are no fewer in the second pair, where the worst machine also had more steal. This is the table of the last turn, again the worst:
+
+| Time in ms | Count | Failed | p50 at the median site; 90%; last | p99 at the median site; 90%; last |
+|---|---|---|---|---|
+| Check | 25001448 | 173412 | 0.91; 3.36; 2064 | 12.0; 72.7; failed |
+| Control | 2503034 | 10896 | 0.70; 2.75; 266 | 9.98; 47.6; failed |
+| Generator's lateness | 26499519 | 0 | 0.14; 0.42; 1.90 | 4.10; 27.1; 1556 |
+| Write | 1498450 | 900 | 713; 737; 901 | 909; 1024; failed |
+| Freeze until its reply, all sites | 275 | 0 | 647 | 1655 |
+| Freeze until the last old value, all sites | 25 | 0 | 520 | 2484 |
+
+| Median machine; 90%; highest | 70 non-voters | 40 voters |
+|---|---|---|
+| Cores of the node | 2.37; 2.73; 3.33 | 1.70; 2.15; 2.29 |
+| ... computing | 1.62; 1.98; 2.51 | 1.19; 1.51; 1.72 |
+| ... sending and receiving | 0.40; 0.44; 0.45 | 0.28; 0.36; 0.39 |
+| ... in calls on files | 0.20; 0.29; 0.36 | 0.10; 0.13; 0.16 |
+| ... in Go's scheduler | 0.12; 0.15; 0.18 | 0.12; 0.15; 0.22 |
+| Cores of the generator | 1.08; 1.19; 1.25 | 0.46; 0.56; 0.66 |
+| Cores of everything else | 0.67; 0.97; 1.04 | 0.92; 1.39; 1.46 |
+| Cores stolen | 0.66; 2.09; 4.09 | 0.47; 1.78; 2.32 |
+| Cores idle | 2.84; 3.55; 4.50 | 4.02; 4.81; 5.19 |
+| Threads of the node that wait for a CPU | 1.44; 2.72; 3.71 | 0.57; 1.40; 1.81 |
+| Threads of the generator that wait for a CPU | 1.92; 3.05; 3.58 | 0.43; 1.22; 1.62 |
+| Share of the time that a disk is busy | 0.12; 0.20; 0.32 | 0.10; 0.18; 0.24 |
+| Percent of the reads that wait in the node | 1.27; 1.58; 20.8 | 1.05; 1.31; 1.54 |
+| Mean read: ms for the clock | 0.24; 0.36; 0.69 | 0.27; 0.37; 0.50 |
+| ... for a write | 0.02; 0.04; 4.21 | 0.02; 0.04; 0.06 |
+| ... for another node | 0.00; 0.00; 180 | 0.00; 0.00; 0.00 |
+| ... for the engine or the store | 0.00; 0.07; 59.0 | 0.00; 0.00; 0.02 |
+| Mean write: ms until it is sent | 1.48; 9.99; 194 | 0.91; 2.32; 3.70 |
+| ... until it is committed | 445; 479; 1186 | 265; 346; 353 |
+| ... for the clock | 197; 208; 216 | 344; 358; 367 |
+| ... for the slowest holder | 22.0; 24.7; 40.3 | 35.4; 39.6; 41.2 |
+
+All nodes used 238 cores.
+
+**Against the limits.** The median site's check took 11 times its limit, the write 2.4 times, and the nodes 3.8 times the cores.
+
+**Up to the 90%,** the median edge machine had 2.8 idle cores, and yet over three threads waited for a CPU. The mean read waited 0.3 ms in the node, and the control had nearly the check's p99. So the tail is the machines' scheduling and steal, as before.
+
+**The last one** was Sydney, which failed checks in every turn, and all those of the last. One of its two machines lost 28 to 51% of its CPU time. The failures of Buenos Aires in the first new turn followed 47% of steal in its warm-up.
+Five other machines with 37 to 46% of steal failed nothing in the last turn, and no write failed at another site. In the earlier runs, starved voters failed writes everywhere, but here no voter lost over 30% in that turn.
+The median non-voter received 0.4% of its entries twice, and the worst 10%, where it had been 2 to 8% and 43%.
+
+**Twice the writes,** with a tenth of the reads, for 20 s: 119,838 a second succeeded, and no request failed. 37 sites were within the check limit.
+
+**Faults** are in [the manual](../docs/benchmarks.md#the-peak). The voter was killed, so its machine lost no unsynced data. The 531 failed writes were all at the faulty sites, and due in the second before or after the fault's start.
+The pause also stopped that machine's generator, whose takeover and backlog made Lagos's slowest check 8.7 s.
