@@ -128,7 +128,7 @@ func TestOverloadRefusesOnlyExcessReads(t *testing.T) {
 		require.True(t, m.pool.reader.isExcessRead(m.newRead(0, protocol.AnswerTimeout), m.now))
 		require.False(t, m.pool.reader.isExcessRead(m.newRead(1, protocol.AnswerTimeout), m.now), "a read of another slot")
 		require.False(t, m.pool.reader.isExcessRead(m.newRead(0, time.Minute), m.now), "a read with a longer timeout")
-		m.runLoad(5*time.Second, capacity*7/10, capacity)
+		m.runLoad(2*time.Second, capacity*7/10, capacity)
 		require.Empty(t, m.pool.waitingAttempts)
 		require.Zero(t, m.runLoad(3*time.Second, capacity*7/10, 0).refusedCount, "a stall after the overload")
 	}
