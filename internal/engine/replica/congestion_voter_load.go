@@ -53,4 +53,5 @@ func (r *replica) loadVoter(stored *storage.RangeLog) {
 	if !r.state.IsLoaded && stored.Base.Position == initialPosition {
 		r.createInitialState(stored.Base.Voters)
 	}
+	r.isStoreBehindLog = max(r.state.StoredIndex, initialPosition.Index) < log.Base.Index
 }

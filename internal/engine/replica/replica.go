@@ -43,6 +43,9 @@ type replica struct {
 	orphanedPosition    storage.Position // Zero unless the store has an orphaned copy.
 	hasRefusedOlderCopy bool             // Than the orphaned one.
 
+	// isStoreBehindLog is set from a start with a store that ends before the Raft log's base, until the store has that base durably.
+	isStoreBehindLog bool
+
 	hasHadCopy       bool  // In this process, or by clearedCopyMetadata.
 	uncopiedLogBytes int64 // Of the entries that the voter took before its first copy.
 

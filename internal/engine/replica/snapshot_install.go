@@ -215,5 +215,6 @@ func (r *replica) finishInstall() {
 	}
 	r.resetState(install.position, install.metadata)
 	r.hasDurableIndex(r.replacementIndex) // Starts the sync for which canTakeAppends waits.
+	r.checkStoreReachesLog()
 	r.followSource()
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/memory"
 )
 
 func TestVoterKeepsCopyThatItsLogContinues(t *testing.T) {
@@ -130,5 +131,32 @@ func TestLastStagedChunkInvalidatesCopy(t *testing.T) {
 			hasExactCopy := r.state.IsLoaded && !previous.IsBefore(r.state.ConsistentFrom)
 			require.Equal(t, !isLast, hasExactCopy, "isDelta %v, isLast %v", isDelta, isLast)
 		}
+	}
+}
+
+// The log holds only the entries after its base, so the voter is no usable copy until the store has the earlier ones durably.
+func TestVoterWithStoreBehindItsLogIsUnreadyUntilItHasSynced(t *testing.T) {
+	for _, isStoreEmpty := range []bool{false, true} {
+		c := newTestCluster(t)
+		c.requireConvergence()
+		c.runFor(10 * time.Second)
+		voter := c.findNode(consensus.Follower)
+		earlierStore := voter.store.Clone()
+		if isStoreEmpty {
+			earlierStore = memory.NewStore()
+		}
+		c.requireConvergence()
+		c.runFor(10 * time.Second)
+		baseIndex := voter.getVoter().log.Base.Index
+		voter.store = earlierStore
+		require.NoError(t, voter.startEngine())
+		require.Less(t, voter.getReplica().state.StoredIndex, baseIndex)
+		voter.engine.options.CheckpointInterval = time.Hour
+
+		c.runUntil("readiness", func() bool { return voter.engine.GetStatus().IsReady })
+		voter.store.Crash(0)
+		states, err := voter.store.LoadRanges()
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, states[0].Applied.Index, baseIndex, "isStoreEmpty %v", isStoreEmpty)
 	}
 }

@@ -138,6 +138,7 @@ func (e *Engine) runAfterUpdates(work func() error, done func()) {
 			if r := mark.replica; r.generation == mark.generation {
 				r.state.StoredIndex = mark.index
 				r.requestCheckpoint()
+				r.checkStoreReachesLog()
 				r.markChanged()
 			}
 		}
@@ -191,6 +192,13 @@ func (r *replica) hasDurableIndex(index uint64) bool {
 	return r.state.DurableIndex >= index
 }
 
+// checkStoreReachesLog clears isStoreBehindLog, or hastens the sync that will.
+func (r *replica) checkStoreReachesLog() {
+	if r.isStoreBehindLog && (r.voter == nil || r.hasDurableIndex(r.voter.log.Base.Index)) {
+		r.isStoreBehindLog = false
+	}
+}
+
 // startCheckpointIfDue syncs the store, and compacts the logs up to the previous checkpoint, so that a replica that
 // is less than one interval behind needs no snapshot.
 func (e *Engine) startCheckpointIfDue() {
@@ -215,6 +223,7 @@ func (e *Engine) startCheckpointIfDue() {
 				continue
 			}
 			r.state.DurableIndex = mark.index
+			r.checkStoreReachesLog()
 			if isRegular {
 				index := min(r.compactableIndex, r.state.DurableIndex)
 				r.compactLog(index)

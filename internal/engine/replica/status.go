@@ -107,7 +107,7 @@ func (r *replica) addToStatus(result *status.Protocol) {
 	if r.voter != nil {
 		result.VoterRangeCount++
 	}
-	if !r.isVoting() && (r.voter != nil || slices.Contains(r.getVoters(), e.self.id)) {
+	if (!r.isVoting() || r.isStoreBehindLog) && (r.voter != nil || slices.Contains(r.getVoters(), e.self.id)) {
 		result.RecoveringRangeCount++
 	}
 	if !r.isPlaced {

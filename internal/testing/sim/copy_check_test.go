@@ -42,6 +42,20 @@ var copyScenarios = []scenario{
 		s.runFor(2 * s.leasePeriod)
 		s.writeWithoutThirdVoter()
 	}},
+	{"voter-that-lost-its-store-crashes-once-ready", 3, 0, func(chosen *settings) { chosen.checkpointInterval = 10 * time.Second }, func(s *simulation) {
+		s.isolateNode(3)
+		s.runTemplate(1, "SET key id")
+		s.runFor(25 * time.Second) // The voters compact their logs.
+		voter := s.getNode(2)
+		restored := voter.disk
+		restored.store = newDisk(s.cluster).store
+		s.stallMessages(s.leasePeriod, allNodes, nodeIDs{2}, transport.SnapshotChannel) // The first checkpoint precedes the copy.
+		s.restoreDisk(2, restored)
+		s.runUntil(func() bool { return voter.process.engine.GetStatus().IsReady })
+		s.restoreDisk(2, voter.disk.copyDisk()) // It lacks the unsynced part of the store.
+		voter.disk.isReplacedByScript = false
+		s.checkUsableCopies(0)
+	}},
 	{"source-of-three-loses-disk-during-deltas", 3, 1, useSnapshots, func(s *simulation) { s.loseSourceDuringInstall(false, 3) }},
 	{"source-of-five-loses-disk-during-deltas", 5, 1, useSnapshots, func(s *simulation) { s.loseSourceDuringInstall(false, 4, 5) }},
 	{"source-of-three-loses-disk-during-whole-snapshots", 3, 1, useSnapshots, func(s *simulation) { s.loseSourceDuringInstall(true, 3) }},

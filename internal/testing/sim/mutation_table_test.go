@@ -356,6 +356,7 @@ var mutations = []mutation{
 	{"r7-staged-snapshot-not-cleared", "engine/replica/snapshot_install.go", "true, invalidation.Clear, ", "true, false, "},
 	{"r7-copy-cleared-beside-own-log", "engine/replica/snapshot_install.go", "if r.commitFromOwnLog(position) {", "if false {"},
 	{"r7-appends-without-copy", "engine/replica/raft_message.go", "r.canExtendLog() && r.hasDurableIndex(r.replacementIndex) || hasStartedWithoutCopy", "(true || hasStartedWithoutCopy)"},
+	{"r7-ready-with-store-behind-log", "engine/replica/status.go", "(!r.isVoting() || r.isStoreBehindLog)", "!r.isVoting()"},
 	{"r7-restart-forgets-cleared-copy", "engine/replica/snapshot_install.go", "if r.voter != nil && r.hasHadCopy {", "if false {"},
 	{"r7-snapshot-drops-encoding", "engine/message/transfer.go", "m.writes = keyvalue.AppendWrite(", "write.Encoding = storage.PlainString\nm.writes = keyvalue.AppendWrite("},
 	{"r7-chunk-gap-ignored", "engine/replica/snapshot_install.go", " || chunk.Sequence != s.snapshotSequence {", " {"},
