@@ -105,3 +105,20 @@ its CPUs waited 2 to 308 s in a run of about a minute, so these runs can show on
 | Write p50; p99, ms | 541, 524, 541; 655, 614, 639 | 557, 557, 565; 705, 705, 713 |
 | Cores of the median voter | 0.58, 0.50, 0.66 | 0.53, 0.46, 0.55 |
 | Thousands of writes a second, 1,500 in flight | 43.9, 44.2, 29.6 | 30.8, 64.3, 37.6 |
+
+## At e01d0851, against ef148fdb
+
+The same method, with runs of 15 s, and the fault suite's `n-crash,v-crash` after each. This commit adds the history of expirations at every voter, and the Go client's refusal of an overload, which `--direct` bypasses. The fixes were timed together.
+No request failed.
+
+| In the order of the runs | ef148fdb | e01d0851 |
+|---|---|---|
+| Seconds that the CPUs waited for the host | 90, 29, 8 | 50, 16, 2 |
+| Check p99 at the worst site, ms | 35.3, 2.40, 2.34 | 1.84, 1.97, 2.02 |
+| Write p50; p99, ms | 532, 524, 524; 614 | 549, 549, 557; 688, 696, 705 |
+| Last old value of a freeze, p50; p99, ms | 236, 233, 233; 318, 316, 317 | 233, 236, 236; 317, 313, 311 |
+| Cores of the median voter | 0.52, 0.54, 0.53 | 0.42, 0.43, 0.43 |
+| Thousands of writes a second, 1,500 in flight | 43.6, 37.2, 44.9 | 49.9, 59.5, 61.6 |
+| µs of CPU a write | 72, 82, 68 | 78, 73, 70 |
+| A non-voter's crash: slowest write; check, ms | 941, 926; 30, 28. The third was not recorded | 937, 921, 940; 9, 11, 29 |
+| A voter's crash: the same | 1,270, 1,229, 1,256; 293, 37, 319 | 1,301, 1,235, 1,141; 36, 111, 94 |
