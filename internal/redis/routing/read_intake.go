@@ -28,8 +28,17 @@ type readIntake struct {
 	backlogStartedAt atomic.Int64
 	// The index of starvedUntil is the bit length of a timeout.
 	starvedUntil [64]atomic.Int64
-	// The holder of cancelMutex is the only caller of CancelRead that waits for the mutex of the Reader.
-	cancelMutex sync.Mutex
+	// cancelMutex guards cancellations, which is nil unless a caller of CancelRead waits for the mutex of the Reader.
+	cancelMutex   sync.Mutex
+	cancellations *cancellationBatch
+}
+
+// cancellationBatch has the cancellations that share one acquisition of the Reader's mutex. Their callers wait for done,
+// because they reuse their reads.
+type cancellationBatch struct {
+	reads  []*Read
+	causes []error
+	done   chan struct{}
 }
 
 func (i *readIntake) countDeferredRead(now instant) {
@@ -96,11 +105,29 @@ func (r *Reader) startDeferredReads() {
 
 // CancelRead makes read fail with cause, unless it has finished.
 func (r *Reader) CancelRead(read *Read, cause error) {
-	r.intake.cancelMutex.Lock()
+	i := &r.intake
+	i.cancelMutex.Lock()
+	if i.cancellations == nil {
+		i.cancellations = &cancellationBatch{done: make(chan struct{})}
+	}
+	batch := i.cancellations
+	batch.reads, batch.causes = append(batch.reads, read), append(batch.causes, cause)
+	isFirst := len(batch.reads) == 1
+	i.cancelMutex.Unlock()
+	if !isFirst {
+		<-batch.done
+		return
+	}
+	defer close(batch.done)
 	r.mutex.Lock()
-	r.intake.cancelMutex.Unlock()
 	defer r.releaseMutex()
-	if r.startDeferredReads(); read.isActive {
-		r.failRead(read, cause)
+	i.cancelMutex.Lock()
+	i.cancellations = nil
+	i.cancelMutex.Unlock()
+	r.startDeferredReads()
+	for index, canceled := range batch.reads {
+		if canceled.isActive {
+			r.failRead(canceled, batch.causes[index])
+		}
 	}
 }

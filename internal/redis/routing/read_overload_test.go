@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -62,6 +63,34 @@ func TestDeferredReadIsCanceledAndClosed(t *testing.T) {
 	require.ErrorIs(t, (<-before).err, ErrClosed)
 	require.ErrorIs(t, (<-startRead(reader, "GET a")).err, ErrClosed)
 	require.Zero(t, reader.slotReadCounts.busySlotCount.Load())
+}
+
+func TestWaitingCancellationsShareOneTurnOfTheMutex(t *testing.T) {
+	const readCount = 50
+	reader := startReader(t, routingtest.StartCluster(t, func(routingtest.Request) string { return routingtest.OmitReply }, "a-0"))
+	reads, results, causes := make([]*Read, readCount), make([]<-chan readResult, readCount), make([]error, readCount)
+	for index := range reads {
+		reads[index], results[index] = newRead("GET a")
+		reads[index].Deadline, causes[index] = time.Now().Add(time.Minute), fmt.Errorf("cause %d", index)
+		reader.StartRead(reads[index])
+	}
+	var cancellations sync.WaitGroup
+	func() {
+		reader.mutex.Lock()
+		defer reader.releaseMutex()
+		for index, read := range reads {
+			cancellations.Go(func() { reader.CancelRead(read, causes[index]) })
+		}
+		require.Eventually(t, func() bool {
+			reader.intake.cancelMutex.Lock()
+			defer reader.intake.cancelMutex.Unlock()
+			return reader.intake.cancellations != nil && len(reader.intake.cancellations.reads) == readCount
+		}, 20*time.Second, time.Millisecond)
+	}()
+	cancellations.Wait()
+	for index, result := range results {
+		require.ErrorIs(t, (<-result).err, causes[index])
+	}
 }
 
 // queueModel passes reads through the queue of a pool in simulated time.
