@@ -80,8 +80,10 @@ func (s *simulation) checkUsableCopies(rangeID topology.RangeID) {
 		requiredCount = (len(applied.voters) + 1) / 2
 	}
 	// A sole voter clears its log once its removal is visible, which no store may show yet. Its successor must then have the entry and that removal.
-	if successors := s.cluster.GetVoters(rangeID); len(applied.voters) == 1 && len(successors) == 1 && len(usable) == 0 &&
-		s.canRebuildPosition(s.getNode(successors[0]), rangeID, applied.position) && s.hasLoggedRemoval(s.getNode(successors[0]), rangeID, applied) {
+	// A later configuration may have added voters to that successor.
+	if len(applied.voters) == 1 && len(usable) == 0 && slices.ContainsFunc(s.cluster.GetVoters(rangeID), func(id topology.NodeID) bool {
+		return s.canRebuildPosition(s.getNode(id), rangeID, applied.position) && s.hasLoggedRemoval(s.getNode(id), rangeID, applied)
+	}) {
 		return
 	}
 	if len(usable) < requiredCount {
