@@ -99,9 +99,20 @@ These were tried on later builds:
 - A `bench` process whose read-back overlaps a later run reports that run's values as stale reads.
 - The event loop's [blocking wait and priority](read-tail.md) have not run under a CPU quota, on a kernel before 6.12, or in a proxy with several threads.
 
+## Leads of the last testers
+
+None was reproduced.
+
+- With the CA key on two machines, `node replace` may revoke only the predecessor's older certificates (by reading).
+- A renewal sent 1.5 s early, to a voter whose partition had ended 0.4 s before, returned nil after 3.1 s. The exception for a node that is cut off may cover it.
+- With one voter's TCP blocked, one write elsewhere took 3.07 s, in one of over 30 such faults. Three reads of hot keys took 208 to 360 ms around blocks of TCP or UDP.
+- A node that `site remove` was removing answered `/readyz` with 200 around a `CLUSTERDOWN`. A `SCAN` got `ERR invalid cursor` during repeated `keyspace create`.
+- Untried: the protection of a recreated lock after a leader of `ef148fdb` has overwritten it, and the time that the change stream takes to search a true gap in a long history.
+
 ## Weak checks
 
 - Without `--require-targets`, the fault suite allows 1 s beyond the bounds of 2 s and 4 s. Only the simulator limits bandwidth, cuts one node's WAN path, or injects a fault at each step of a voter change.
+- No test of package `resp` checks the default answer timeout: they also pass with one of an hour.
 - The clock check of a new voter is untested in keyspaces of five voters. The cost of the hypervisor call in each read of a KVM guest is unmeasured.
 - The markers of `full-index-refuses-overwrites` and `timeout-waits-for-silent-node` accept any size of the miss, which depends on the machine, and the first also timeouts.
 - Some simulations pass only with their seed. Of seeds 2 to 6, all fail `TestNewLeaderSendsALargeEntryOnce` with a second copy from the leader, two miss a bound of `TestOverloadDelaysNoUrgentWrite` by under 1%, and seed 3 fails 191 writes of `TestPartitionBesideStarvedVoters`.
