@@ -64,3 +64,10 @@ And refusals need the caller's CPU time too. The fix raised the capacities that 
 | `reads/client/one` | 47,153 | 130 | 76,000 | 30 |
 | `read-scripts/client/many` | 44,455 | 165 | 60,000 | 111 |
 | `read-scripts/client/one` | 64,568 | 96 | 82,000 | 60 |
+
+## The cost of the delay
+
+An independent tester (a model) started 250,000 reads a second for 18 s, each in its own goroutine, on two CPUs of a busy machine. In two runs each, 12,500 and 8,500 a second succeeded with the delay of refused calls, and 37,000 and 32,000 without it.
+The longest call took 9.6 s against 5.3 s. Such callers never repeat a call, so the delay only adds goroutines and timers. It stays, because without it a pool of workers gets almost no success until its load ends.
+
+With and without it, successes almost stop for some seconds every 16 to 20 s. That fits the end of the lower limit after four timeouts. Raising that limit in steps was not tried.
