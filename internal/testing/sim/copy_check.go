@@ -91,13 +91,14 @@ func (s *simulation) checkUsableCopies(rangeID topology.RangeID) {
 	}
 }
 
-// hasLoggedRemoval reports whether the node's Raft log has an entry after applied that removes the sole voter of applied.
+// hasLoggedRemoval reports whether the node's Raft log has an entry after applied that replaces the sole voter of applied by that node.
 func (s *simulation) hasLoggedRemoval(n *node, rangeID topology.RangeID, applied appliedState) bool {
 	logs, err := n.disk.log.Clone().LoadRanges()
 	s.requireNoError(err)
 	return logs[rangeID] != nil && slices.ContainsFunc(logs[rangeID].Entries, func(stored storage.LogEntry) bool {
 		entry, err := rangelog.DecodeEntry(stored.Position, stored.Data)
-		return err == nil && applied.position.IsBefore(stored.Position) && entry.Kind == rangelog.VoterEntry && !slices.Contains(entry.Change.Voters, applied.voters[0])
+		return err == nil && applied.position.IsBefore(stored.Position) && entry.Kind == rangelog.VoterEntry &&
+			n.id != applied.voters[0] && slices.Equal(entry.Change.Voters, []topology.NodeID{n.id})
 	})
 }
 
