@@ -143,6 +143,7 @@ as it was when they were written; [docs/](../docs) describes it as it is. [bugs/
 - [Runs on one machine against the earlier versions](one-machine-runs.md)
 - [Runs up to 5fa2a26](earlier-runs.md)
 - [What the bug fixes cost together](cost-of-fixes.md)
+- [The last check of cluster version 10](last-check.md)
 
 ## Testing and code structure
 
